@@ -93,6 +93,7 @@ as a sketch, and was *lent* whole. *Letters* are blocks of mail, and *tiles* wer
 | [etcd-disks](etcd-disks.md) | What if a member returns with an old disk? | The others commit without it first, or all compare their logs. | Those rules do. Its marks and spare hosts are gone. |
 | [etcd-members](etcd-members.md) | May members found etcd, or move, by themselves? | No. Both are an operator's commands. | Yes. |
 | [vouching](vouching.md) | Where is an operator's word for a disk kept? | In the memory of the supervisors that were running. A file could come back with an old disk. | Yes. |
+| [one-format](one-format.md) | How do old catalogs open without branches throughout? | One migration, by the vote of two members, and fixtures that old releases stored. | Yes. |
 | [backup](backup.md) | How does a restore keep newer files? | A folder that the catalog never knew is an orphan, and not garbage. | Yes. |
 | [fencing](fencing.md) | What keeps a replaced catalog from coming back? | A generation in every transaction, and a cold start that hears from every control host. | Yes. |
 | [credentials](credentials.md) | How is a credential revoked? | By replacing the certificate authority too. | Yes. |

@@ -34,3 +34,5 @@ as the whole cluster, as two hosts of three, as the client alone, and as the aut
 **Cost.** One more key for each sealed folder, and one for each orphan that a restore makes. Whoever repeats an earlier release's deletion by hand, with every key of it, has deleted the folder.
 A node that still runs the earlier release collects as it always did, and a folder is protected only once a node of this one has seen it.
 If an orphan was discarded before the upgrade, while one of its holders was down, that holder reports it once more.
+
+**Since then** this fix has become part of the catalog's migration: see [one-format](one-format.md).

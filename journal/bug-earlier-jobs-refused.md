@@ -23,7 +23,7 @@ Nothing could give an old pin a fingerprint, and silence counted as a vote that 
 - From its ninth try, a submission lets ingests pass. Its fingerprint then covers the batches that it saw, and revisions tell of those that landed in the moment after. After 200 tries it exits with 7.
 - `run` asks the other members whether the job was queued.
 
-**Test.** `tests/cluster/catalog/test_earlier_jobs.py`; `test_ingests_that_never_pause_do_not_starve_a_submission` and the next in `test_damaged_records.py`;
+**Test.** `tests/cluster/catalog/test_migrated_jobs.py`; `test_ingests_that_never_pause_do_not_starve_a_submission` and the next in `test_damaged_records.py`;
 and in `test_one_damaged_member.py`, the two that end in `of_two` and `queued_by_a_damaged_member_alone`.
 `test_a_job_that_an_earlier_release_queued_does_not_commit_with_a_damaged_k` ran on two members that both had its damage. It now has an etcd of one.
 
@@ -50,7 +50,7 @@ And where the coordinator did turn to the advertised addresses, it dropped the l
 **Fix.** Before a vote on a job without a fingerprint, by the coordinator or by `vouch`, every listed and advertised address is asked which member it leads to.
 Each member of this etcd that answers gets one vote (`Etcd.with_every_member`). The first two jobs are now refused, and the third commits.
 
-**Test.** In `tests/cluster/catalog/test_earlier_jobs.py`: `test_two_urls_of_one_member_are_not_two_votes` and the two before it.
+**Test.** In `tests/cluster/catalog/test_migrated_jobs.py`: `test_two_urls_of_one_member_are_not_two_votes` and the two before it.
 
 **Cost.** Such a vote waits 5 s longer if an address is silent. Jobs that have a fingerprint are not affected: their votes, and the confirmations of commands, still count addresses.
 
@@ -95,3 +95,5 @@ Unless two members agree on the job, it then fails, and says to delete it and ru
 
 **What is left.** An earlier release's purge writes nothing, and removes the files. What remains is the same whether the batch was dropped before the job or after it,
 so the only safe course would be to refuse every such job of a dataset that has ever had a drop. `test_repeating_the_run_does_not_vouch_for_a_batch_that_an_earlier_release_lost` is expected to fail.
+
+**Since then** this fix has become part of the catalog's migration: see [one-format](one-format.md).

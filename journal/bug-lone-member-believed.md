@@ -23,7 +23,7 @@ But a member that has gone its own way holds nothing that contradicts itself, so
   one fault can do that, and the rest may all lead to one member.
 
 **Test.** These failed before. In `tests/cluster/etcd/test_one_damaged_member.py`: `test_a_batch_is_not_acknowledged_by_a_damaged_member_that_alone_answers`, `test_a_client_that_can_hear_of_no_second_member_says_so`
-and `test_no_job_begins_on_a_member_that_has_missed_a_batch[one]`. In `test_earlier_jobs.py`: `test_one_member_behind_two_proxies_is_not_two_votes`, and the last case of the test after the next.
+and `test_no_job_begins_on_a_member_that_has_missed_a_batch[one]`. In `test_migrated_jobs.py`: `test_one_member_behind_two_proxies_is_not_two_votes`, and the last case of the test after the next.
 The test of the proxies replaces one that wanted them to have no vote, and looks at the vote's outcome instead.
 `test_a_client_that_reaches_one_member_and_one_host_is_held_up_by_nothing` has what must go on.
 

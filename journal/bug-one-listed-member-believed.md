@@ -15,7 +15,7 @@ An etcd that offers no way to a second member could then confirm nothing, so `ke
 | Refuse in `kestrel init` | It may run on another machine, and before etcd does. |
 | Refuse to start while etcd is away | After a cut of power, hosts come up before etcd does. They wait, and each command is still refused if no second member answers. |
 
-**Test.** In `tests/cluster/catalog/test_earlier_jobs.py`, `test_a_batch_is_not_acknowledged_by_the_only_listed_member_alone` was expected to fail, and now passes where the members advertise truly.
+**Test.** In `tests/cluster/catalog/test_migrated_jobs.py`, `test_a_batch_is_not_acknowledged_by_the_only_listed_member_alone` was expected to fail, and now passes where the members advertise truly.
 Where they do not, `test_an_etcd_of_three_of_which_one_can_be_reached_is_refused` has the start, and `test_one_member_is_not_believed_when_the_way_to_the_second_is_lost` a later loss.
 
 **Cost.** With one address listed, each confirmation also asks for the members and connects to them, and waits up to 5 s for an advertised address that swallows packets. Listing the members avoids that.

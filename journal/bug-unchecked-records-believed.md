@@ -20,3 +20,5 @@ Where there is no other member, damage gives exit 7. That covers any field that 
 
 **Cost.** One more read on each member, when a process first meets such a record, and 2 to 5 s if only one answers. A new catalog has none.
 With the read-only credential, records that do not add up still fail a listing, since its host chooses the member. With one member, a damaged value that contradicts nothing is still shown.
+
+**Since then** this fix has become part of the catalog's migration: see [one-format](one-format.md).

@@ -9,7 +9,8 @@ import threading
 
 from kestrel import _native
 from kestrel.cluster import monitoring, web
-from kestrel.cluster.catalog import keys
+from kestrel.cluster.catalog import keys, migration
+from kestrel.cluster.catalog.format import CURRENT, Format
 from kestrel.cluster.config import CATALOG_ID_FILE, Config
 from kestrel.cluster.context import Context
 from kestrel.cluster.errors import ConfigError, Rejected
@@ -125,6 +126,8 @@ class NodeProcess:
         self._check_catalog()
         is_users_etcd = bool(config.settings.etcd_endpoints)
         set_back = backup.settle_set_back(config, etcd, witness.Witness(node)) if is_users_etcd else None
+        # Only now, since the migration writes keys whose absence tells the witness of a restore.
+        migration.migrate(etcd, config.settings.lease_seconds)
         if former := etcd.get(NODES + node.name):
             etcd.revoke(former.lease)
         context = Context(config, node, etcd, Session(etcd, config.settings.lease_seconds), self._store)
@@ -207,9 +210,8 @@ class NodeProcess:
     def _check_catalog(self) -> None:
         """An etcd that was lost and founded again knows none of this node's files. Do not join one."""
         path, read = self._node.dir / CATALOG_ID_FILE, [Get("identity")]
-        found = self._etcd.txn(
-            [Absent("identity")], [Put("identity", os.urandom(16).hex()), *read], read, idempotent=True
-        )
+        founding = [Put("identity", os.urandom(16).hex()), Format(CURRENT).put(), *read]
+        found = self._etcd.txn([Absent("identity")], founding, read, idempotent=True)
         identity = found.reads[0][0].value
         # Written twice, so that a damaged file is not mistaken for another catalog's.
         own = path.read_text(errors="replace").split() if path.exists() else []

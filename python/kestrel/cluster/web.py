@@ -34,10 +34,6 @@ FETCH_SECONDS = 2
 Route = Callable[[bytes], str]
 
 
-class NoSuchPage(UnavailableError):
-    """The server has no such route, as when it is of an earlier release."""
-
-
 class _Strangers:
     """The connections that have not shown a token yet.
 
@@ -266,6 +262,6 @@ def fetch(
     finally:
         connection.close()
     if reply.status != 200:
-        kinds = {401: AccessDeniedError, 403: AccessDeniedError, 404: NoSuchPage}
+        kinds = {401: AccessDeniedError, 403: AccessDeniedError}
         raise kinds.get(reply.status, UnavailableError)(f"{place}: {text}")
     return text

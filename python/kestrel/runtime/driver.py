@@ -333,13 +333,11 @@ class Driver:
 
     def _adopt(self, actors: list) -> list[dict]:
         """The attempts that go on. Starting them again would fetch all their inputs twice."""
-        # A worker of an older release cannot hand them over.
-        able = [actor for actor in actors if hasattr(actor, "hand_over")]
-        replies = {id(actor): actor.hand_over.remote(self._folder).future() for actor in able}
+        replies = {id(actor): actor.hand_over.remote(self._folder).future() for actor in actors}
         answered, _ = wait(replies.values(), _HAND_OVER_SECONDS)
         running = []
         for actor in actors:
-            if (reply := replies.get(id(actor))) not in answered or reply.exception():
+            if (reply := replies[id(actor)]) not in answered or reply.exception():
                 actor.cancel.remote(self._folder, None)
                 continue
             for each in json.loads(reply.result()):

@@ -9,7 +9,7 @@ from kestrel.cluster.etcd import Delete, Modified, Put, connect
 from kestrel.cluster.jobs import client
 from kestrel.core.options import JobOptions
 
-from tests.cluster.repair.test_collection import outlasts_collection
+from tests.cluster.repair.test_collection import migrate_again, outlasts_collection
 from tests.cluster.restore.test_own_etcd_restore import OwnEtcd, start
 
 
@@ -385,10 +385,11 @@ def test_a_job_that_an_earlier_release_queued_does_not_commit_with_a_damaged_k(
     record = rig.etcd.get(keys.JOBS + "earlier-k")
     damaged = record.value | {"options": record.value["options"] | {"k": 2}}
     rig.etcd.txn(then=[Put(keys.pin("earlier-k", "earlier-k"), {}), Put(record.key, damaged)])
+    migrate_again(rig)
     held.unlink()
     assert is_refused_or_gives(rig, "earlier-k", points=100, k=3)
 
-    assert "repeat its `kestrel run`" in records.find(rig.etcd, "earlier-k").error
+    assert "the same command runs it" in records.find(rig.etcd, "earlier-k").error
     with pytest.raises(errors.ConflictError, match="k 2, not 3.*`kestrel delete earlier-k`"):
         rig.client.run("earlier-k", "earlier-k", k=3)
     rig.client.delete("earlier-k")

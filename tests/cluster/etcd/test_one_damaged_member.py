@@ -15,6 +15,7 @@ import pytest
 from kestrel import cli, errors
 from kestrel.cluster.catalog import catalog, datasets, keys, records
 from kestrel.cluster.etcd import Etcd, Get, Put, connect, connect_to, corruption
+from kestrel.cluster.etcd.checksum import Unchecked
 from kestrel.cluster.etcd.members import DESIRED_MEMBERS, members
 from kestrel.cluster.jobs import client, question
 from kestrel.cluster.storage import ingest
@@ -25,6 +26,7 @@ from kestrel.io import inputs
 
 from tests.cluster.conftest import Rig
 from tests.cluster.etcd.test_etcd_members import kept_aside, voters
+from tests.cluster.repair.test_collection import migrate_again
 
 REFUSED, UNAVAILABLE = 4, 7
 DATABASE = "etcd/data/member/snap/db"
@@ -158,6 +160,10 @@ def earlier_batch_damaged_on(rig, host: str) -> None:
     batch = rig.client.ingest("cards", rig.points(100), batch="b")
     as_an_earlier_release_wrote_it(rig, keys.batch("cards", "b"))
     damage_folder(rig, host, keys.batch("cards", "b"), batch.folder)
+    migrate_again(rig, asking_first(rig, host))
+    for each in rig.config.hosts:
+        record = connect_to(rig.config, [each], patience=120).get(keys.batch("cards", "b")).value
+        assert record["folder"] == batch.folder and not isinstance(record, Unchecked)
 
 
 def test_a_job_commits_although_the_coordinators_member_has_damaged_a_batch_of_an_earlier_release(start_rig):
@@ -290,10 +296,29 @@ def test_a_damaged_k_of_a_job_that_an_earlier_release_queued_is_outvoted(start_r
     rig.etcd.put(keys.pin("cards", "night"), {})
     as_an_earlier_release_wrote_it(rig, keys.JOBS + "night")
     damage_record(rig, host, keys.JOBS + "night", b'"k":3', b'"k":2')
-    # The coordinator has the jobs in memory. A change that it cannot read has it load them again.
-    rig.etcd.txn(then=[Put(keys.JOBS + "unreadable", None)._replace(text="{|")])
-    rig.etcd.delete(keys.JOBS + "unreadable")
+    migrate_again(rig, asking_first(rig, host))
+    client.submit(rig.etcd, "night", "cards", JobOptions(k=3))
     assert outcome(rig, held, host) == (150, 3)
+
+
+def test_two_damaged_revisions_take_no_batch_from_a_pin_that_is_migrated(start_rig):
+    rig, host, held = waiting_job(start_rig)
+    rig.etcd.put(keys.pin("cards", "night"), {})
+    make_tuesday_seem_later(rig, host)
+    migrate_again(rig, asking_first(rig, host))
+    client.submit(rig.etcd, "night", "cards", JobOptions(k=3))
+    assert outcome(rig, held, host) == (150, 3)
+
+
+def test_neither_of_two_members_that_differ_is_given_a_checksum(start_rig):
+    rig, key = start_rig(2), keys.batch("cards", "b")
+    rig.client.ingest("cards", rig.points(100), batch="b")
+    as_an_earlier_release_wrote_it(rig, key)
+    damage_record(rig, "host1", key, b'"points":100', b'"points":180')
+    for host in rig.config.hosts:
+        with pytest.raises(errors.UnavailableError, match="etcd is damaged"):
+            migrate_again(rig, asking_first(rig, host))
+        assert isinstance(connect_to(rig.config, [host], patience=120).get(key).value, Unchecked)
 
 
 def raise_revision(rig, host: str, key: str, which: str = "created") -> None:
@@ -531,6 +556,7 @@ def test_a_damaged_value_in_the_record_of_an_earlier_release_is_outvoted(start_r
     rig.client.ingest("cards", rig.points(100), batch="b")
     as_an_earlier_release_wrote_it(rig, keys.batch("cards", "b"))
     damage_record(rig, "host1", keys.batch("cards", "b"), b'"points":100', b'"points":180')
+    migrate_again(rig, asking_first(rig, "host1"))
     assert [dataset.points for dataset in datasets.list_datasets(asking_first(rig, "host1"))] == [100]
 
 

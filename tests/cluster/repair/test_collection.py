@@ -7,7 +7,7 @@ import signal
 import pytest
 from kestrel import errors
 from kestrel.cluster import membership
-from kestrel.cluster.catalog import keys
+from kestrel.cluster.catalog import format, keys, migration
 from kestrel.cluster.catalog.datasets import Vacancy
 from kestrel.cluster.etcd import Delete, Put
 
@@ -30,13 +30,30 @@ def outlasts_collection(rig, files: dict) -> bool:
     return all(rig.path(node, path).exists() for path, nodes in files.items() for node in nodes)
 
 
+def migrate_again(rig, etcd=None) -> None:
+    """Migrates whatever the test has written in the manner of format 1."""
+
+    def has_ended() -> bool:
+        try:
+            migration.migrate(etcd or rig.etcd, lease_seconds=60)
+        except errors.UnavailableError as error:
+            # On the user's etcd the nodes take a missing `sealed` key for a restore, and join and migrate too.
+            if "etcd is damaged" in str(error):
+                raise
+            return False
+        return True
+
+    rig.etcd.delete(format.KEY)
+    rig.until(has_ended)
+
+
 def as_an_earlier_release_wrote_it(rig, folder: str) -> None:
     rig.etcd.txn(then=unsealing(folder))
 
 
 def unsealing(folder: str) -> list:
     """Takes away all that an earlier release did not write at sealing."""
-    return [Delete(f"sealed/{folder}"), Delete(f"copies/{folder}/!")]
+    return [Delete(keys.sealed(folder))]
 
 
 def earlier_discarding(folder: str) -> list:
@@ -60,19 +77,20 @@ def delete_as_an_earlier_release(rig, result, also=()) -> None:
     rig.etcd.txn(then=[*map(Delete, records), *earlier_discarding(result.folder), *also])
 
 
-@pytest.mark.parametrize("case", ["manifest", "earlier", "records", "copies", "set-back"])
+@pytest.mark.parametrize("case", ["manifest", "earlier", "records", "earlier-records", "set-back"])
 def test_a_batch_whose_keys_go_missing_becomes_an_orphan(rig, case):
     batch, files = ingest(rig, case)
     damage = [Delete(keys.manifest(batch.folder))]
-    if case == "earlier":
+    if case.startswith(
+        "earlier"
+    ):  # With its records, just what an earlier release purges, but no drop shows.
         damage += unsealing(batch.folder)
-    if case == "copies":  # Just what an earlier release purges, but its dataset shows no drop.
-        damage += [Delete(keys.copies(batch.folder), prefix=True)]
-    if case in ("records", "copies", "set-back"):
+    if case in ("records", "earlier-records", "set-back"):
         damage += [Delete(keys.batch(case, "b")), Delete(keys.content(case, batch.digest))]
     if case == "set-back":  # To the middle of its ingest, whose lease has since ended.
         damage += [Put(keys.known(batch.folder), []), *unsealing(batch.folder)]
     rig.etcd.txn(then=damage)
+    migrate_again(rig)
 
     assert outlasts_collection(rig, files)
     rig.until(lambda: len(rig.etcd.list(keys.orphan(batch.folder))) == 2)
@@ -82,15 +100,19 @@ def test_a_batch_whose_keys_go_missing_becomes_an_orphan(rig, case):
     rig.until(lambda: batch.folder not in rig.folders_on_disks())
 
 
-@pytest.mark.parametrize("sealer", ["earlier", "this"])
+@pytest.mark.parametrize("sealer", ["6ea3dbd", "08b52fe"])
 def test_what_an_earlier_release_dropped_or_deleted_leaves_the_disks(rig, sealer):
     name = f"gone-{sealer}"
     batch, _ = ingest(rig, name)
     result = rig.client.run(name, name, k=2).record
     rig.until(lambda: labels_of(rig, result.folder))
-    is_from_before_the_upgrade = sealer == "earlier"
-    delete_as_an_earlier_release(rig, result, unsealing(result.folder) * is_from_before_the_upgrade)
-    drop_as_an_earlier_release(rig, name, batch, unsealing(batch.folder) * is_from_before_the_upgrade)
+
+    def sealing(folder: str) -> list:
+        return unsealing(folder) if sealer == "6ea3dbd" else [Put(keys.sealed(folder), "!")]
+
+    delete_as_an_earlier_release(rig, result, sealing(result.folder))
+    drop_as_an_earlier_release(rig, name, batch, sealing(batch.folder))
+    migrate_again(rig)
 
     rig.until(lambda: not rig.folders_on_disks() & {batch.folder, result.folder})
     rig.until(lambda: not list(rig.cluster.dir.glob(f"node*/labels/batch-{name}-*")))
@@ -108,8 +130,9 @@ def test_what_an_earlier_release_sealed_outlasts_the_loss_of_its_manifest_and_re
         as_an_earlier_release_wrote_it(rig, folder)
         damage += [keys.manifest(folder), *rig.etcd.get(keys.known(folder)).value]
     assert outlasts_collection(rig, files)
-    rig.until(lambda: all(rig.etcd.get(keys.sealed(each.folder)) for each in (batch, result)))
+    migrate_again(rig)
     rig.etcd.txn(then=[Delete(key) for key in damage])
+    migrate_again(rig)
 
     assert outlasts_collection(rig, files)
     for folder in (batch.folder, result.folder):
@@ -118,26 +141,13 @@ def test_what_an_earlier_release_sealed_outlasts_the_loss_of_its_manifest_and_re
     rig.kestrel("verify", "forgotten")
 
 
-def test_a_batch_that_an_earlier_release_purges_holds_up_no_job(rig):
+def test_a_batch_that_an_earlier_release_purged_holds_up_no_job(rig):
     batch, files = ingest(rig, "purged")
     rig.client.ingest("purged", rig.points(100, 100), batch="stays")
-    drop_as_an_earlier_release(rig, "purged", batch)
+    drop_as_an_earlier_release(rig, "purged", batch, unsealing(batch.folder))
+    migrate_again(rig)
     outlasts_collection(rig, files)
     assert len(rig.client.run("purged", "purged", k=2)) == 100
-
-
-def test_an_orphan_that_an_earlier_release_discards_leaves_the_disks(rig):
-    batch, files = ingest(rig, "unwanted")
-    folder = batch.folder
-    records = keys.known(folder), keys.manifest(folder), keys.batch("unwanted", "b")
-    rig.etcd.txn(then=[*map(Delete, records), *unsealing(folder)])  # As a restore does.
-    rig.until(lambda: len(rig.etcd.list(keys.orphan(folder))) == 2)
-    assert outlasts_collection(rig, files)
-
-    forget = Delete(f"orphans/{folder}/", True), Delete(f"labels/{folder}")
-    rig.etcd.txn(then=[Put(f"known/{folder}", []), *forget])
-    outlasts_collection(rig, files)
-    assert folder not in rig.folders_on_disks()
 
 
 def test_a_damaged_or_missing_label_is_written_again(rig):

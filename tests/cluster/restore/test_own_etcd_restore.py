@@ -6,7 +6,8 @@ import subprocess
 from pathlib import Path
 
 import pytest
-from kestrel.cluster.catalog import keys
+from kestrel.cluster.catalog import format, keys
+from kestrel.cluster.etcd import Delete
 
 from tests.cluster.conftest import Rig
 from tests.cluster.host.test_machines import free_port
@@ -29,10 +30,10 @@ class OwnEtcd:
     def save(self) -> None:
         assert self._ctl("snapshot", "save", self._folder / "snapshot")
 
-    def restore(self) -> None:
+    def restore(self, *options: str) -> None:
         self.stop()
         self._restores += 1
-        assert self._ctl("snapshot", "restore", self._folder / "snapshot", *self._member())
+        assert self._ctl("snapshot", "restore", self._folder / "snapshot", *self._member(), *options)
         self._start()
 
     def stop(self) -> None:
@@ -153,7 +154,7 @@ def test_a_node_that_remembers_nothing_does_not_hide_a_restore_to_before_the_upg
     own.save()
     new = rig.client.ingest("cards", rig.points(100, 100), batch="new").folder
     rig.cluster.down()
-    rig.etcd.txn(then=unsealing(old))
+    rig.etcd.txn(then=[*unsealing(old), Delete(format.KEY)])
     notes = {name: node.dir / "last-sealed" for name, node in rig.config.nodes.items()}
     for note in notes.values():
         note.unlink(missing_ok=True)
@@ -162,7 +163,7 @@ def test_a_node_that_remembers_nothing_does_not_hide_a_restore_to_before_the_upg
 
     rig.cluster.down()
     own.restore()
-    rig.etcd.txn(then=unsealing(old))  # As the earlier release would have saved it.
+    rig.etcd.txn(then=[*unsealing(old), Delete(format.KEY)])  # As the earlier release would have saved it.
     notes["node0"].unlink(missing_ok=True)
     rig.cluster.up("node0")
     assert rig.etcd.get(keys.sealed(old))

@@ -63,15 +63,8 @@ def seal_folder(folder: str, manifest: Manifest, records: list[str]) -> list[Cla
 
     `records` are the keys that say what the folder is. Its holders save them, in case the catalog is lost.
     """
-    # etcd's file has them in this order, so damage that reaches from the manifest to the tripwire takes `known` too.
-    notes = [Put(keys.known(folder), records), *protect_folder(folder)]
+    notes = [Put(keys.known(folder), records), Put(keys.sealed(folder), True)]
     return [Put(keys.manifest(folder), manifest.encode()), *notes, Delete(keys.writing(folder))]
-
-
-def protect_folder(folder: str) -> list[Clause]:
-    """Keeps the collector from a sealed folder until it is given up, by this release or by an earlier one."""
-    # Every release reads the tripwire as the copies of a file that the manifest lacks, and so passes over it.
-    return [Put(keys.sealed(folder), keys.TRIPWIRE), Put(keys.tripwire(folder), Copies(()).encode())]
 
 
 def abandon_folder(folder: str) -> list[Clause]:
@@ -167,7 +160,9 @@ def snapshot(etcd: Etcd, dataset: str, job: str | None = None) -> Snapshot:
         raise damaged_pin(job)
     if subject := find_damage(dataset, manifests, live, dropped):
         raise JobFailedError(explain_damage(subject))
-    if pins and _is_misplaced(revision, manifests, live, dropped):
+    notes = pins[0].value if pins else {}
+    counted_at = notes.get("counted_at", revision)
+    if pins and _is_misplaced(revision, counted_at, manifests, live, dropped):
         raise damaged_pin(job)
 
     added = [(entry.created, Batch.decode(entry.value)) for entry in live]
@@ -176,8 +171,7 @@ def snapshot(etcd: Etcd, dataset: str, job: str | None = None) -> Snapshot:
             batch = Batch.decode(entry.value)
             added.append((batch.added, batch))
     batches = [batch for at, batch in sorted(added, key=lambda pair: pair[0]) if at <= revision]
-    notes = pins[0].value if pins else {}
-    counted = (batch.folder for at, batch in added if at <= notes.get("counted_at", revision))
+    counted = (batch.folder for at, batch in added if at <= counted_at)
     if (seen := notes.get("batches")) and seen != fingerprint(counted):
         raise damaged_pin(job)
     if not batches:
@@ -193,28 +187,6 @@ def snapshot(etcd: Etcd, dataset: str, job: str | None = None) -> Snapshot:
     return Snapshot(dataset, revision, batches, shards, notes.get("k"), is_vouched_for=bool(seen))
 
 
-def gone_since(etcd: Etcd, dataset: str, pinned: int) -> list[str]:
-    """The folders of batches that were recorded before that revision, and have lost their manifests since.
-
-    Nothing says whether one had been dropped by then. An earlier release's purge leaves no trace of when it was.
-    """
-    start = batch_purpose(dataset) + "-"
-    traces = (keys.MANIFESTS, keys.DISCARDED, keys.COPIES)
-    gets = [Get(keys.known(start), True), *(Get(kind + start, True, keys_only=True) for kind in traces)]
-    known, *found = read(etcd, gets).reads
-    created = {entry.key: entry.created for entries in found for entry in entries}
-    sealed = (
-        entry.key.removeprefix(keys.KNOWN) for entry in known if entry.value and entry.modified <= pinned
-    )
-    return [
-        folder
-        for folder in sealed
-        if dataset_of(folder) == dataset
-        and keys.manifest(folder) not in created
-        and (created.get(keys.discarded(folder), 0) > pinned or keys.tripwire(folder) in created)
-    ]
-
-
 def is_pin_of(pin: Entry, job: Entry) -> bool:
     """Whether a second revision bears out the pin's, which decides what the job reads."""
     if pin.modified < pin.created:
@@ -226,16 +198,21 @@ def is_pin_of(pin: Entry, job: Entry) -> bool:
     return pin.created == job.created or ("folders" in pin.value and job.created < pin.created)
 
 
-def _is_misplaced(pinned: int, manifests: list[Entry], live: list[Entry], dropped: list[Entry]) -> bool:
+def _is_misplaced(
+    pinned: int, counted_at: int, manifests: list[Entry], live: list[Entry], dropped: list[Entry]
+) -> bool:
     """Whether a batch's revisions disagree on which side of a pin it lies, or a dropped one after it is garbled."""
     later = {entry.key.removeprefix(keys.MANIFESTS) for entry in manifests if pinned < entry.created}
     if any(entry.modified <= pinned < entry.created for entry in live):
         return True
-    # An adoption may write a manifest afresh, and a later release a live record, but nothing does both.
+    # An adoption may write a manifest afresh, and the migration a live record, but nothing does both.
     if any(entry.created <= pinned < entry.modified and entry.value["folder"] in later for entry in live):
         return True
     for entry in dropped:
-        if (pinned < entry.created) != (pinned < entry.modified):
+        if entry.modified <= pinned < entry.created:
+            return True
+        # The migration writes a dropped record again. So the pin's fingerprint judges the batches that it counted.
+        if entry.created <= pinned < entry.modified and counted_at < entry.value["added"] <= pinned:
             return True
         if entry.created <= pinned or (batch := Batch.decode(entry.value)).added == NEVER:
             continue

@@ -87,7 +87,7 @@ def recorded_batches(etcd: Etcd, dataset: str) -> list[Batch]:
 def census(etcd: Etcd, dataset: str, *, lets_ingests_pass: bool) -> tuple[dict, list[Clause]]:
     """The fingerprint of the live batches, for a pin, and the conditions under which they are still the same.
 
-    There is none if no member's records add up. The coordinator will then say so, or ask for two members' word.
+    There is none if no member's records add up. The coordinator will then fail the job, and say so.
     If it `lets_ingests_pass`, only revisions will tell of a batch that lands between this and the pin.
     """
     (record,) = catalog.read(etcd, [Get(keys.dataset(dataset), keys_only=True)]).reads

@@ -8,14 +8,13 @@ it only ever moves forward:
 One that is closed without being sealed is dead too. A folder that the catalog has never heard of, or that has lost
 its manifest without being discarded, is not dead but an *orphan*: see `orphans`.
 
+    format                      see `format`; and `migration`, the lock of the node that raises it
     known/FOLDER                kept for ever; once it is sealed, the keys that record what it is
     writing/FOLDER              who may still add files; put before the first byte is stored
     manifests/FOLDER            the durable files and where they were first put; never changes
     sealed/FOLDER               the nodes keep it, though its manifest and its records should go missing
     discarded/FOLDER            kept for ever: it is to be deleted
     copies/FOLDER/FILE          where one file is now, if repair has moved it
-    copies/FOLDER/!             its *tripwire*, written with `sealed/FOLDER`; earlier releases know neither
-                                of those nor the tombstone, but delete all under this prefix with a folder
     datasets/DATASET            its dimension, its kept columns, and the ring slots that dropped batches had
     batches/DATASET/BATCH       an acknowledged batch
     contents/DATASET/DIGEST     the name of the batch that holds these very points
@@ -59,8 +58,6 @@ TWINS = "twins/"
 ADOPTED = "adopted/"
 UNHEARD = "unheard/"
 SET_BACK = "set-back"
-#: No file's name starts with this.
-TRIPWIRE = "!"
 #: `kestrel.cluster.catalog.records` describes these.
 JOBS = "jobs/"
 
@@ -123,11 +120,6 @@ def discarded(folder: str) -> str:
 def copies(folder: str, file: str = "") -> str:
     """The key of where repair has moved a file; without `file`, the prefix for the folder."""
     return f"{COPIES}{folder}/{file}"
-
-
-def tripwire(folder: str) -> str:
-    """The key that an earlier release removes, unawares, when it gives up a folder, and at no other time."""
-    return copies(folder, TRIPWIRE)
 
 
 def dataset(name: str) -> str:

@@ -177,7 +177,7 @@ class Snapshot:
     revision: int
     batches: list[Batch]
     shards: list[Shard]
-    #: What the job that pinned it asked for. None without a job, or if an earlier release wrote the pin.
+    #: What the job that pinned it asked for. None without a job, or if the pin has yet to be migrated.
     k: int | None = None
     #: Whether a checksum covers which batches these are. If not, that rests on etcd's revisions.
     is_vouched_for: bool = False

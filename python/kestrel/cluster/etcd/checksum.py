@@ -1,10 +1,14 @@
 """The checksum of a record, since etcd's database has none.
 
-It follows the JSON as 32 spaces and tabs. So an earlier release reads the record as ever, and leaves the checksum off
-when it writes the record again. It would keep a field, and that would then be wrong. For a record without one, see `unchecked`.
+It follows the JSON as 32 spaces and tabs, so a record is JSON with it or without. Only a catalog that has yet to be
+migrated has records without one.
 """
 
+import json
 import zlib
+from typing import Any, NoReturn
+
+from kestrel.cluster.errors import Garbled
 
 _BITS = 32
 _BLANKS = str.maketrans("01", " \t")
@@ -15,9 +19,11 @@ def appended(key: str, text: str) -> str:
     return text + _of(key, text) if text.startswith("{") else text
 
 
-def is_missing(stored: str) -> bool:
-    """Whether this is a record that has no checksum."""
-    return stored.startswith("{") and not stored[-_BITS:].isspace()
+class Unchecked(dict):
+    """An object in a record that no checksum is known to cover. If it lacks a field that is needed, it is damaged."""
+
+    def __missing__(self, name: str) -> NoReturn:
+        raise Garbled.of(f"that should have the field {name!r}")
 
 
 def holds(key: str, stored: str) -> bool:
@@ -27,6 +33,16 @@ def holds(key: str, stored: str) -> bool:
     """
     text, checksum = stored[:-_BITS], stored[-_BITS:]
     return not checksum.isspace() or checksum == _of(key, text)
+
+
+def parsed(stored: str) -> Any:
+    """The value of a text that `holds`. Raises `ValueError` if it has no checksum, and is plainly damaged."""
+    if stored[-_BITS:].isspace():
+        return json.loads(stored)
+    value = json.loads(stored, object_hook=Unchecked)
+    if isinstance(value, dict) and value.get("version", 1) != 1:
+        raise ValueError("a record of any other version would have a checksum")
+    return value
 
 
 def _of(key: str, text: str) -> str:

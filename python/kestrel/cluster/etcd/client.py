@@ -17,7 +17,7 @@ from typing import Any, NamedTuple, Self, TypeVar
 
 from kestrel import _native
 from kestrel.cluster.errors import Garbled, Rejected, Restored, Unknown
-from kestrel.cluster.etcd import checksum, majority, unchecked
+from kestrel.cluster.etcd import checksum, majority
 from kestrel.cluster.etcd.fence import RESTORED, Fence, admits
 from kestrel.errors import AccessDeniedError, KestrelError, UnavailableError
 
@@ -289,8 +289,6 @@ class Etcd:
 
     def _ask(self, parts: Sequence[Sequence[tuple]], idempotent: bool) -> Outcome:
         succeeded, revision, reads = self._reply(*parts, idempotent=idempotent)
-        if self.member_clients is not tuple:
-            reads = unchecked.mended(reads, partial(self._vote, parts[1 if succeeded else 2]))
         return Outcome(succeeded, revision, [[self._entry(*raw) for raw in found] for found in reads])
 
     def _reply(self, *parts: Sequence[tuple], idempotent: bool) -> tuple[bool, int, list]:
@@ -298,17 +296,6 @@ class Etcd:
             succeeded, revision, member, reads = self.call(self.client.txn, *parts, idempotent=idempotent)
             if not self.ballot or self.ballot.takes(member):
                 return succeeded, revision, reads
-
-    def _vote(self, branch: Sequence[tuple], doubtful: list[unchecked.Raw]) -> list[str]:
-        """Their texts as two members have them, or else as they are. Only the same write of a key is compared."""
-        gets, own = [raw for raw in branch if raw[0] == "get"], [text for _, text, *_ in doubtful]
-
-        def read(member: Self) -> list[str]:
-            *_, reads = member._reply([], gets, [], idempotent=True)
-            texts = {(key, modified): text for found in reads for key, text, _, modified, _ in found}
-            return [texts.get((key, modified), text) for key, text, _, modified, _ in doubtful]
-
-        return majority.answer(self, read, own) or own
 
     def _raw(self, verb: str, key: str, prefix: bool, text: str, number: int) -> tuple:
         return verb, self._root + key, prefix, checksum.appended(key, text), number
@@ -404,8 +391,7 @@ class Etcd:
         key = key[len(self._root) :]
         if checksum.holds(key, text):
             with contextlib.suppress(ValueError):
-                parse = unchecked.parse if checksum.is_missing(text) else json.loads
-                return Entry(key, parse(text) if text else None, created, modified, lease)
+                return Entry(key, checksum.parsed(text) if text else None, created, modified, lease)
         raise Garbled.of(repr(key))
 
 

@@ -25,7 +25,7 @@ log = logging.getLogger(__name__)
 #: Where a host supervisor serves its `Report`.
 PATH = "/etcd-report"
 NOTE = "kestrel.json"
-#: The body of a request that asks also whether the host is sure. An earlier release passes over it, and counts as sure.
+#: The body of a request that asks also whether the host is sure.
 ARE_YOU_SURE = "sure"
 #: How much of a database is searched for the id of its cluster, which starts every key.
 _SEARCHED_BYTES = 4 << 20
@@ -116,14 +116,6 @@ def _clusters_in(database: Path, _version: int) -> frozenset[str]:
             map(bytes.decode, re.findall(rb"/kestrel/([0-9a-f]{32})/", file.read(_SEARCHED_BYTES)))
         )
     return frozenset()
-
-
-def encode(report: Report) -> str:
-    """As a list of its fields, without those at the end that have their defaults, which older hosts may not know."""
-    values, defaults = list(report), Report()
-    while values and values[-1] == defaults[len(values) - 1]:
-        values.pop()
-    return json.dumps(values)
 
 
 def ask_host(config: Config, name: str, body: str = "", calls: web.Calls | None = None) -> Report | None:

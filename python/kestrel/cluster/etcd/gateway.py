@@ -13,11 +13,11 @@ from collections.abc import Callable
 
 from kestrel.cluster import web
 from kestrel.cluster.config import Config
+from kestrel.cluster.etcd.checksum import Unchecked
 from kestrel.cluster.etcd.client import READ_VERBS, Clause, Entry, Etcd, Outcome
 from kestrel.cluster.etcd.disk import ask_hosts
 from kestrel.cluster.etcd.fence import RESTORED, Fence
 from kestrel.cluster.etcd.majority import Ballot
-from kestrel.cluster.etcd.unchecked import Fields
 from kestrel.errors import AccessDeniedError, UnavailableError
 
 PATH = "/catalog"
@@ -56,7 +56,7 @@ def answer_from_member(config: Config, connect_to_host: Callable[[str], Etcd], b
 
 
 def _outcome(text: str) -> Outcome:
-    succeeded, revision, reads = json.loads(text, object_hook=Fields)
+    succeeded, revision, reads = json.loads(text, object_hook=Unchecked)
     return Outcome(succeeded, revision, [[Entry(*entry) for entry in found] for found in reads])
 
 

@@ -17,7 +17,7 @@ from kestrel.cluster.errors import ConfigError, Rejected
 from kestrel.cluster.etcd import cold_start, diagnosis
 from kestrel.cluster.etcd.cold_start import Report
 from kestrel.cluster.etcd.connection import connect_to
-from kestrel.cluster.etcd.disk import ARE_YOU_SURE, EtcdDisk, ask_hosts, encode
+from kestrel.cluster.etcd.disk import ARE_YOU_SURE, EtcdDisk, ask_hosts
 from kestrel.cluster.etcd.log import member_id
 from kestrel.cluster.etcd.members import (
     DESIRED_MEMBERS,
@@ -99,7 +99,7 @@ class EtcdSupervisor:
             failure=self._failure,
             is_unsure=is_asked and not self.fence.is_sure(report.seen),
         )
-        return encode(cold_start.as_reported(report, self._generation_at_start))
+        return json.dumps(cold_start.as_reported(report, self._generation_at_start))
 
     def take_word(self, body: bytes) -> str:
         """An operator says that there was no restore until now, so this host has had none to forget.

@@ -14,7 +14,6 @@ from kestrel.cluster.catalog import catalog, datasets, keys, records
 from kestrel.cluster.catalog.records import COORDINATOR, FORECASTS, JOBS, PROGRESS, Job
 from kestrel.cluster.errors import Restored, Unknown
 from kestrel.cluster.etcd import Clause, Delete, Entry, Etcd, Exists, Get, Mirror, Session
-from kestrel.cluster.jobs import question
 from kestrel.cluster.restore import completeness
 from kestrel.core.options import JobOptions
 from kestrel.errors import ConflictError, JobFailedError, NotFoundError, UnavailableError
@@ -39,8 +38,6 @@ def submit(etcd: Etcd, job_id: str, dataset: str, options: JobOptions, *, same_b
         old = Job.decode(found[0]) if found else None
         if old:
             _check_same(old, dataset, options)
-            if pin and old.folder not in offered:
-                question.vouch(etcd, old, pin[0])
             if old.is_active or old.folder in offered:
                 return old
         completeness.check_job_id(etcd, job_id)

@@ -1,18 +1,17 @@
 """Deletes what can never be wanted again.
 
 Each test here is for a state that cannot be left, so it does not matter how long ago it was made. A missing manifest
-or record is no leave to delete what was once sealed: etcd may have been damaged, or set back. That takes a tombstone,
-or every trace of a deletion by an earlier release, which wrote none. Spare copies of durable files are different, and
-are `repair`'s. See journal/garbage-collection.md.
+or record is no leave to delete what was once sealed: etcd may have been damaged, or set back. That takes a tombstone.
+Spare copies of durable files are different, and are `repair`'s. See journal/garbage-collection.md.
 """
 
 import logging
 from collections.abc import Callable, Iterator, Sequence
 
 from kestrel import _native
-from kestrel.cluster.catalog import catalog, keys
+from kestrel.cluster.catalog import keys
 from kestrel.cluster.disk import Disk, Listing
-from kestrel.cluster.etcd import Absent, Entry, Etcd, Exists, Get
+from kestrel.cluster.etcd import Entry, Etcd, Get
 from kestrel.cluster.repair.holdings import Holdings
 from kestrel.cluster.restore.labels import Labels
 
@@ -20,17 +19,8 @@ log = logging.getLogger(__name__)
 
 #: Of a transaction's 128.
 _READS_AT_ONCE = 120
-_PROTECTED_AT_ONCE = 50
 #: A folder that has either of these keys is in use.
 _IN_USE = (keys.writing, keys.manifest)
-
-
-def protect(etcd: Etcd, folders: list[str]) -> None:
-    """Gives folders that an earlier release sealed the keys that this one would have. Any node may, at any time."""
-    for start in range(0, len(folders), _PROTECTED_AT_ONCE):
-        some = folders[start : start + _PROTECTED_AT_ONCE]
-        when = [test for f in some for test in (Exists(keys.manifest(f)), Absent(keys.tripwire(f)))]
-        etcd.txn(when, [write for f in some for write in catalog.protect_folder(f)], idempotent=True)
 
 
 def collect(etcd: Etcd, disk: Disk, listing: Listing, holdings: Holdings, labels: Labels) -> list[str]:
@@ -47,11 +37,11 @@ def collect(etcd: Etcd, disk: Disk, listing: Listing, holdings: Holdings, labels
             disk.delete(f"{folder}/{scratch}")
     # Nearly all belong to a running job. A quick read clears those without touching the Raft log.
     closed = [folder for folder, *in_use in _read(etcd, unsealed, _IN_USE, fast=True) if not any(in_use)]
-    orphans, kinds = [], (keys.discarded, keys.sealed, keys.tripwire, keys.known, *_IN_USE)
-    for folder, discarded, sealed, tripwire, known, *in_use in _read(etcd, closed, kinds, fast=False):
+    orphans, kinds = [], (keys.discarded, keys.sealed, keys.known, *_IN_USE)
+    for folder, discarded, sealed, known, *in_use in _read(etcd, closed, kinds, fast=False):
         if any(in_use):
             continue
-        if discarded or (known and not tripwire and _was_given_up(etcd, folder, known, sealed, labels)):
+        if discarded or (known and not known.value and not sealed and _was_abandoned(etcd, folder, labels)):
             _delete(etcd, disk, folder)
         else:
             orphans.append(folder)
@@ -66,32 +56,12 @@ def _delete(etcd: Etcd, disk: Disk, folder: str) -> None:
         log.info("collected %s", folder)
 
 
-def _was_given_up(etcd: Etcd, folder: str, known: Entry, sealed: Entry | None, labels: Labels) -> bool:
-    """For a closed folder that has neither a tombstone nor a tripwire."""
-    if sealed and sealed.value != keys.TRIPWIRE:
-        return False  # It never had one to lose.
-    if known.value:
-        return _was_deleted_by_an_earlier_release(etcd, folder, known)
-    if (stray := etcd.get(keys.stray(folder))) and stray.created < known.created:
-        # No folder is opened once it is on a disk, so a person wrote `known`. That is how an earlier release
-        # discards an orphan. Or it was adopted as dropped, and stays until it is purged.
-        return not catalog.is_recorded(etcd, folder, [])
-    # It was never sealed, unless etcd has since been set back to a time when it was open.
+def _was_abandoned(etcd: Etcd, folder: str, labels: Labels) -> bool:
+    """For a folder that the catalog closed without sealing it. etcd may have been set back to a time when it was open."""
     return (
-        not sealed
-        and not labels.was_sealed(folder)
+        not labels.was_sealed(folder)
         and not etcd.txn(then=[Get(keys.label(folder), keys_only=True)]).reads[0]
     )
-
-
-def _was_deleted_by_an_earlier_release(etcd: Etcd, folder: str, known: Entry) -> bool:
-    """Such a release leaves no tombstone. So all else that it does must have been done, to the last key."""
-    if name := catalog.dataset_of(folder):
-        # Every drop writes the dataset's record, or deletes it with the last batch.
-        dataset = etcd.get(keys.dataset(name))
-        if dataset and dataset.modified <= known.modified:
-            return False
-    return not catalog.is_recorded(etcd, folder, known.value)
 
 
 def _read(

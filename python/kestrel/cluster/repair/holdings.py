@@ -61,10 +61,6 @@ class Holdings:
         """False may be out of date."""
         return folder in self._sealed
 
-    def unprotected(self) -> list[str]:
-        """The sealed folders, on whatever disks, that have no tripwire. It may be out of date."""
-        return [folder for folder in self._sealed if keys.TRIPWIRE not in self._moved.get(folder, ())]
-
     def scratch(self, folder: str, names: AbstractSet[str]) -> set[str]:
         """Those of `names` that the manifest of a sealed folder lacks."""
         return names - self._sealed[folder].files(names).keys()

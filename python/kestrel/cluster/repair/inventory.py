@@ -77,15 +77,13 @@ def scrub_age_seconds(inventories: Inventories, node: str) -> float | None:
 
 
 def ask(config: Config, nodes: Collection[str]) -> Inventories:
-    """A node of an earlier release is left out, as is one that this configuration does not have."""
+    """A node that this configuration does not have is left out."""
     answers, patience = {}, _PATIENCE_SECONDS * config.oversubscription
 
     def ask_one(node: Node) -> None:
         try:
             text = web.fetch(config, (node.address, node.metrics_port), PATH, timeout=patience)
             answers[node.name] = {folder: set(names) for folder, names in unpack(text).items()}
-        except web.NoSuchPage:
-            pass
         except KestrelError:
             answers[node.name] = None
 

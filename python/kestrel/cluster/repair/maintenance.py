@@ -13,7 +13,7 @@ from kestrel.cluster.disk import Disk, State
 from kestrel.cluster.errors import Garbled
 from kestrel.cluster.etcd import Get, Mirror
 from kestrel.cluster.membership import FAILING, assemble_failing
-from kestrel.cluster.repair.garbage_collection import collect, protect
+from kestrel.cluster.repair.garbage_collection import collect
 from kestrel.cluster.repair.holdings import Holding, Holdings
 from kestrel.cluster.repair.orphan_copies import OrphanRepair
 from kestrel.cluster.repair.repair import Absences, Repair
@@ -50,7 +50,6 @@ def reconcile(context: Context) -> None:
     manifests, copies = etcd.txn(then=[Get(keys.MANIFESTS, prefix=True), Get(keys.COPIES, prefix=True)]).reads
     holdings.load_manifests(manifests)
     holdings.load_copies(copies)
-    protect(etcd, holdings.unprotected())
     listing = holdings.listing(disk)
     unlisted = (h for h in holdings.compare(listing) if node in h.copies.nodes and not h.is_present)
     lost = [holding for holding in unlisted if _is_lost(disk, holding)]
@@ -187,7 +186,6 @@ class _Maintenance:
             return
         self._load(keys.MANIFESTS, self._holdings.load_manifests)
         self._load(keys.COPIES, self._holdings.load_copies)
-        protect(etcd, self._holdings.unprotected())
         if node == min(members):
             with _passing_over("the purge of dropped batches", Garbled):
                 datasets.purge_dropped(etcd)

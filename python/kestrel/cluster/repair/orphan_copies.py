@@ -113,11 +113,11 @@ def _by_folder_and_node(shares: list[Entry]) -> dict[tuple[str, ...], dict]:
 
 
 def _lone_labels(shares: list[Entry], labelled: set[str], members: Mapping[str, Member]) -> list[_LoneLabel]:
-    """`labelled` are the orphans whose label the catalog has. A node of an earlier release is taken to have it."""
+    """`labelled` are the orphans whose label the catalog has."""
     holders, sealed = defaultdict(dict), orphans.once_sealed(shares)
     for (folder, node), share in _by_folder_and_node(shares).items():
         if node in members:
-            has_label = folder not in labelled or share.get("labelled", True)
+            has_label = folder not in labelled or share["labelled"]
             holders[folder][members[node]] = has_label and (folder not in sealed or share.get("sealed"))
     lone = []
     for folder, has_both in holders.items():

@@ -193,9 +193,7 @@ def _adopt_job(
 
 def _record(etcd: Etcd, folder: str, manifest: Manifest, when: list[Clause], then: list[Clause]) -> None:
     # Its files are where `manifest` says, wherever repair may once have moved them.
-    # They are deleted by their initials, since a transaction may not both delete the tripwire and write it.
-    moves = [Delete(keys.copies(folder, initial), True) for initial in {f.name[0] for f in manifest.files}]
-    stale = [*catalog.forget_orphan(folder), Delete(keys.twin(folder)), *moves]
+    stale = [*catalog.forget_orphan(folder), Delete(keys.twin(folder)), Delete(keys.copies(folder), True)]
     if not etcd.txn([*catalog.is_unclaimed(folder), *when], then + stale).succeeded:
         raise _overtaken(manifest)
 

@@ -3,7 +3,7 @@
 Each node keeps on its disk the name of the folder that it last saw sealed, wherever that lies. A catalog that
 only moves forward says for ever that it is sealed or discarded. Revisions would not do: they soon catch up.
 
-"Last" goes by the manifests. What an earlier release sealed gets its `sealed` key later, in any order, and gets it
+"Last" goes by the manifests. The migration writes `sealed` keys later, in any order, and writes them
 again once etcd is set back to before that. Only a folder whose manifest has gone too stays forgotten.
 
 The first node to find out begins a new *era*, in `keys.SET_BACK`, so that those who come later need not.

@@ -26,7 +26,7 @@ LEFT_OUT = "etcd/left-out/"
 AT_RESTORE = "etcd/hosts-at-restore"
 #: Where a host supervisor serves its `Note`.
 PATH = "/write-offs"
-#: Beyond a lease, how long a command waits for the hosts to take note. Those of an earlier release never do.
+#: Beyond a lease, how long a command waits for the hosts to take note.
 _NOTING_SECONDS = 10
 #: How long a restore waits for the catalog that it replaces, which may be dead.
 _REPLACED_SECONDS = 5

@@ -35,7 +35,7 @@ def _confirm_dropped(etcd: Etcd, dataset: str, folders: set[str]) -> None:
 
 
 def _check_folder(etcd: Etcd, dataset: str, batch: Batch) -> None:
-    """A drop copies the folder's name to every member, and a record that an earlier release wrote has no checksum."""
+    """A drop copies the folder's name to every member, so the catalog must know of that folder."""
     traces = (keys.known, keys.manifest, keys.sealed)
     if not any(catalog.read(etcd, [Get(key(batch.folder), keys_only=True) for key in traces]).reads):
         raise UnavailableError(catalog.explain_damage(keys.batch(dataset, batch.name)))

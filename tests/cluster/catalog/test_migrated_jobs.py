@@ -1,4 +1,4 @@
-"""A job that an earlier release submitted has no checksums. It must still be finished, on the batches that it was given."""
+"""A job that an earlier release submitted has no checksums. Once migrated, it runs on the batches that it was given."""
 
 import contextlib
 import signal
@@ -10,7 +10,7 @@ from types import SimpleNamespace
 import pytest
 from kestrel import errors
 from kestrel.cluster.catalog import catalog, keys, records
-from kestrel.cluster.etcd import Delete, Put, connect, majority
+from kestrel.cluster.etcd import Delete, connect, majority
 from kestrel.cluster.jobs import client, question
 from kestrel.core.options import JobOptions
 from kestrel.core.system import Process
@@ -22,7 +22,7 @@ from tests.cluster.etcd.test_one_damaged_member import (
     put_without_checksum,
 )
 from tests.cluster.host.test_machines import free_port
-from tests.cluster.repair.test_collection import drop_as_an_earlier_release, unsealing
+from tests.cluster.repair.test_collection import drop_as_an_earlier_release, migrate_again, unsealing
 from tests.cluster.restore.test_own_etcd_restore import OwnEtcd, start
 
 
@@ -71,11 +71,13 @@ def test_repeating_the_run_finishes_the_job_on_its_own_batches(lone, state):
     make_earlier(lone, state)
     lone.client.drop(state, "tuesday")
     lone.client.ingest(state, lone.points(20, 200), batch="wednesday")
-    if state == "queued":
-        client.submit(lone.etcd, state, state, JobOptions(k=3))
-    held.unlink()
+    if state == "failed":  # As a coordinator fails it, if the migration has yet to come.
+        held.unlink()
+        ended(lone, state)
+    migrate_again(lone)
+    held.unlink(missing_ok=True)
 
-    assert (ended(lone, state).state == records.COMMITTED) == (state == "queued")
+    assert ended(lone, state).state == (records.CANCELLED if state == "cancelled" else records.FAILED)
     assert lone.client.run(state, state, k=3, same_batches=True).report["batches"] == ["monday", "tuesday"]
 
 
@@ -84,6 +86,7 @@ def test_repeating_the_run_finishes_a_job_whose_pin_was_renewed(lone):
     cancelled_job(lone, "renewed")
     lone.etcd.delete(pin := keys.pin("renewed", "renewed"))
     lone.etcd.put(pin, {"k": 2, "is_renewed": True})
+    migrate_again(lone)
     assert len(lone.client.run("renewed", "renewed", k=2)) == 150
 
 
@@ -94,7 +97,7 @@ def raise_created(rig, member: OwnEtcd, key: str) -> None:
 
 
 @pytest.mark.parametrize("damaged", ["batch", "pin"])
-def test_repeating_the_run_does_not_vouch_for_two_damaged_revisions(lone, member, damaged):
+def test_the_migration_does_not_vouch_for_two_damaged_revisions(lone, member, damaged):
     two_batches(lone, name := f"flipped-{damaged}")
     cancelled_job(lone, name)
     make_earlier(lone, name)
@@ -103,17 +106,19 @@ def test_repeating_the_run_does_not_vouch_for_two_damaged_revisions(lone, member
     of_batch = (batch, keys.manifest(lone.etcd.get(batch).value["folder"]))
     for key in of_batch if damaged == "batch" else (keys.pin(name, name), keys.JOBS + name):
         raise_created(lone, member, key)
+    migrate_again(lone)
     with pytest.raises(errors.JobFailedError, match="etcd is damaged"):
         lone.client.run(name, name, k=2)
 
 
-def test_repeating_the_run_does_not_vouch_for_the_loss_of_every_record_of_a_batch(lone):
+def test_the_migration_does_not_vouch_for_the_loss_of_every_record_of_a_batch(lone):
     two_batches(lone, "traceless")
     cancelled_job(lone, "traceless")
     make_earlier(lone, "traceless")
     batch = lone.etcd.get(keys.batch("traceless", "tuesday"))
     lone.etcd.txn(then=[Delete(batch.key), *catalog.discard_folder(batch.value["folder"])])
-    with pytest.raises(errors.JobFailedError, match="which is gone"):
+    migrate_again(lone)
+    with pytest.raises(errors.JobFailedError, match="`kestrel delete traceless`"):
         lone.client.run("traceless", "traceless", k=2)
 
 
@@ -121,6 +126,7 @@ def purge_as_an_earlier_release(rig, name: str) -> None:
     """It writes no tombstone."""
     batch = next(batch for batch in rig.client.batches(name) if batch.name == "tuesday")
     drop_as_an_earlier_release(rig, name, batch, unsealing(batch.folder))
+    migrate_again(rig)
     rig.until(lambda: batch.folder not in rig.folders_on_disks())
 
 
@@ -134,11 +140,12 @@ def test_a_batch_that_was_purged_before_the_job_does_not_stop_it(lone, release):
         purge_as_an_earlier_release(lone, name)
     cancelled_job(lone, name)
     make_earlier(lone, name)
+    migrate_again(lone)
     assert len(lone.client.run(name, name, k=2)) == 100
 
 
 @pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="nothing tells when it was purged")
-def test_repeating_the_run_does_not_vouch_for_a_batch_that_an_earlier_release_lost(lone):
+def test_the_migration_does_not_vouch_for_a_batch_that_an_earlier_release_lost(lone):
     two_batches(lone, "lost")
     cancelled_job(lone, "lost")
     make_earlier(lone, "lost")
@@ -224,8 +231,8 @@ def test_one_member_behind_two_proxies_is_not_two_votes(two_proxies_for_all, sta
         assert set(pool.map(vote, range(150))) - {None} == {("the true one",) * 2}
 
 
-def test_the_job_runs_by_itself_behind_two_proxies_for_all(two_proxies_for_all, start_cluster, tmp_path):
-    runs_by_itself(start(SimpleNamespace(url=two_proxies_for_all), start_cluster, tmp_path, 2))
+def test_the_job_is_migrated_behind_two_proxies_for_all(two_proxies_for_all, start_cluster, tmp_path):
+    is_migrated_and_runs(start(SimpleNamespace(url=two_proxies_for_all), start_cluster, tmp_path, 2))
 
 
 def assert_refused_at_the_start(listed: list[str], folder) -> None:
@@ -294,21 +301,23 @@ def test_a_batch_is_not_acknowledged_by_the_only_listed_member_alone(start_clust
             rig.client.ingest("cards", rig.points(50, 100), batch="tuesday")
 
 
-def test_the_job_runs_by_itself_behind_two_proxies(two_proxies, start_cluster, tmp_path):
-    runs_by_itself(start(SimpleNamespace(url=two_proxies), start_cluster, tmp_path, 2))
+def test_the_job_is_migrated_behind_two_proxies(two_proxies, start_cluster, tmp_path):
+    is_migrated_and_runs(start(SimpleNamespace(url=two_proxies), start_cluster, tmp_path, 2))
 
 
-def test_the_job_runs_by_itself_if_one_url_names_an_etcd_of_three(one_url_of_three, start_cluster, tmp_path):
-    runs_by_itself(start(SimpleNamespace(url=one_url_of_three), start_cluster, tmp_path, 2))
+def test_the_job_is_migrated_if_one_url_names_an_etcd_of_three(one_url_of_three, start_cluster, tmp_path):
+    is_migrated_and_runs(start(SimpleNamespace(url=one_url_of_three), start_cluster, tmp_path, 2))
 
 
-def test_the_job_runs_by_itself_if_only_the_listed_urls_can_be_reached(
+def test_the_job_is_migrated_if_only_the_listed_urls_can_be_reached(
     two_urls_that_are_not_advertised, start_cluster, tmp_path
 ):
-    runs_by_itself(start(SimpleNamespace(url=two_urls_that_are_not_advertised), start_cluster, tmp_path, 2))
+    is_migrated_and_runs(
+        start(SimpleNamespace(url=two_urls_that_are_not_advertised), start_cluster, tmp_path, 2)
+    )
 
 
-def test_repeating_the_run_asks_the_members_that_are_not_listed(one_url_of_three, start_cluster, tmp_path):
+def test_the_migration_asks_the_members_that_are_not_listed(one_url_of_three, start_cluster, tmp_path):
     rig = start(SimpleNamespace(url=one_url_of_three), start_cluster, tmp_path, 2)
     while rig.etcd.put("filler", 0) < 128:
         pass
@@ -326,6 +335,7 @@ def test_repeating_the_run_asks_the_members_that_are_not_listed(one_url_of_three
                 overwrite_file(listed, good, bad) or rig.etcd.get(key).created != batch.created
             )
         )
+    migrate_again(rig)
     client.submit(rig.etcd, "cards", "cards", JobOptions(k=3))
     held.unlink()
     job = ended(rig, "cards")
@@ -344,29 +354,29 @@ def test_two_urls_of_one_member_are_not_two_votes(own, start_cluster, tmp_path):
             or records.find(rig.etcd, "cards").options["k"] == 2
         )
     )
+    migrate_again(rig)
     held.unlink()
     job = ended(rig, "cards")
     assert not job.summary, f"it committed with k = {job.summary['k']}"
 
 
-def test_the_job_runs_by_itself_on_the_two_members_of_two_hosts(start_rig):
-    runs_by_itself(start_rig(2))
+def test_the_job_is_migrated_on_the_two_members_of_two_hosts(start_rig):
+    is_migrated_and_runs(start_rig(2))
 
 
-def runs_by_itself(rig) -> None:
+def is_migrated_and_runs(rig) -> None:
     two_batches(rig, "cards")
     held = queue_behind_another(rig, "cards", k=3)
     make_earlier(rig, "cards")
+    migrate_again(rig)
     held.unlink()
-    job = ended(rig, "cards")
-    assert (job.error or job.summary["points"]) == 150
+    assert len(rig.client.run("cards", "cards", k=3)) == 150
 
 
 def test_the_job_outlasts_an_etcd_that_is_away_for_as_long_as_a_vote(start_rig):
     rig = start_rig(3)
     two_batches(rig, "cards")
     cancelled_job(rig, "cards")
-    rig.etcd.txn(then=[Put(keys.pin("cards", "cards"), {})])
     etcd = connect(rig.config, patience=120)
     asked = records.find(etcd, "cards"), catalog.snapshot(etcd, "cards", "cards")
     members = rig.cluster.wait_for(lambda s: sum(m["healthy"] for m in s["etcd"]) == 3 and s["etcd"])

@@ -1,0 +1,211 @@
+"""Clusters that earlier releases stored open whole. `stored/make.py` made them, and says what they hold."""
+
+import json
+import re
+import shutil
+import subprocess
+import tarfile
+import tempfile
+from pathlib import Path
+
+import kestrel
+import pyarrow as pa
+import pyarrow.parquet as pq
+import pytest
+from kestrel import errors
+from kestrel.cluster import etcd
+from kestrel.cluster.catalog import keys
+from kestrel.cluster.catalog.format import CURRENT, Format
+from kestrel.cluster.etcd.checksum import Unchecked
+from kestrel.cluster.etcd.server import find_binary
+from kestrel.cluster.host.layout import BLOCK, reserve_ports
+from kestrel.cluster.repair import health
+
+from tests.cluster.catalog.stored.make import OPTIONS, table
+from tests.cluster.conftest import Rig
+from tests.cluster.restore.test_own_etcd_restore import OwnEtcd
+from tests.conftest import Cluster, _stop
+
+
+class Stored:
+    """An unpacked cluster, with new ports and secrets."""
+
+    def __init__(self, release: str, folder: Path, run_dir: str, etcd_url: str | None):
+        with tarfile.open(Path(__file__).with_name("stored") / f"{release}.tar.xz") as archive:
+            archive.extractall(folder, filter="data")
+        self.folder, self.listed = folder, json.loads((folder / "listed.json").read_text())
+        self.cluster = Cluster(folder / "cluster", {"XDG_STATE_HOME": str(folder / "state")})
+        self.kestrel = self.cluster.kestrel
+
+        first, text = reserve_ports(BLOCK, self.cluster.dir), self.cluster.file.read_text()
+        text = re.sub(r"(?m)^port = (\d+)", lambda old: f"port = {first + int(old[1]) % BLOCK}", text)
+        changes = {"run_dir": run_dir, "etcd_endpoints": [etcd_url] if etcd_url else []}
+        changes |= {"upkeep_seconds": 0.1, "maintenance_seconds": 0.1}
+        for name, value in changes.items():
+            text = re.sub(rf"(?m)^{name} = .*", f"{name} = {json.dumps(value)}", text)
+        self.cluster.file.write_text(text)
+        self.config = self.cluster.config
+        self.config.secrets.generate()
+        self.before = self.files()
+
+    def make_members(self) -> None:
+        """Each has the stored keys at their stored revisions. To Kestrel this is no restore."""
+        hosts = self.config.control_hosts
+        restore = [
+            find_binary(self.config, "etcdutl", "etcdctl"),
+            "snapshot",
+            "restore",
+            self.folder / "etcd.db",
+        ]
+        peers = "--initial-cluster=" + ",".join(f"{host.name}={host.etcd_peer_url}" for host in hosts)
+        for host in hosts:
+            own = [f"--name={host.name}", f"--initial-advertise-peer-urls={host.etcd_peer_url}"]
+            own += [f"--data-dir={host.dir}/draft", "--skip-hash-check"]
+            subprocess.run([*restore, peers, *own], check=True, capture_output=True)
+            (host.dir / "draft/member").rename(host.dir / "etcd/data/member")
+
+    def json(self, *arguments):
+        return json.loads(self.kestrel(*arguments, "--json").stdout)
+
+    def files(self) -> set[Path]:
+        return set(self.cluster.dir.glob("node*/files/*/*"))
+
+    def rows(self, dataset: str, *batches: str) -> pa.Table:
+        return pa.concat_tables(pq.read_table(self.folder / f"inputs/{dataset}-{b}.parquet") for b in batches)
+
+
+@pytest.fixture(
+    scope="module", params=["6ea3dbd", "08b52fe", "6ea3dbd on the user's etcd", "6ea3dbd restored"]
+)
+def stored(request, tmp_path_factory):
+    release, _, how = request.param.partition(" ")
+    folder = tmp_path_factory.mktemp("stored")
+    own = OwnEtcd(folder) if "etcd" in how else None
+    with tempfile.TemporaryDirectory(prefix="") as run_dir:  # The copies of one cluster share its id.
+        stored = Stored(release, folder, run_dir, own and own.url)
+        try:
+            if own:
+                shutil.copy(folder / "etcd.db", folder / "snapshot")
+                own.restore("--skip-hash-check")
+            else:
+                stored.make_members()
+            stored.cluster.up()
+            if how == "restored":  # The migration is undone, with the files as it has left them.
+                (database := folder / "old/member/snap").mkdir(parents=True)
+                shutil.copy(folder / "etcd.db", database / "db")
+                stored.cluster.down()
+                stored.kestrel("restore", folder / "old", "--overwrite")
+                stored.cluster.up()
+            yield stored
+        finally:
+            _stop([stored.cluster])
+            if own:
+                own.stop()
+
+
+def has_all_of(now: list[dict], then: list[dict], but: tuple[str, ...] = ()) -> bool:
+    """A listing may have gained fields."""
+    return all(
+        old[name] == new[name] for old, new in zip(then, now, strict=True) for name in old.keys() - but
+    )
+
+
+def test_it_opens_whole_and_takes_new_work(stored):
+    """One test, since each part changes what the next one sees."""
+    check_the_format(stored)
+    check_the_listings(stored)
+    check_the_results(stored)
+    check_that_only_what_was_given_up_is_collected(stored)
+    check_that_nothing_is_ingested_twice(stored)
+    check_the_unfinished_jobs(stored)
+    check_the_orphan(stored)
+    check_new_batches_and_jobs(stored)
+
+
+def check_the_format(stored):
+    client = etcd.connect(stored.config)
+    assert Format.read(client).version == CURRENT
+    assert not [entry.key for entry in client.list("") if isinstance(entry.value, Unchecked)]
+    assert len(client.list(keys.SEALED)) >= len(client.list(keys.MANIFESTS))
+
+
+def check_the_listings(stored):
+    assert has_all_of(stored.json("datasets"), stored.listed["datasets"])
+    for dataset, batches in stored.listed["batches"].items():
+        assert has_all_of(stored.json("batches", dataset), batches)
+    *ended, running = stored.json("jobs")
+    assert has_all_of(ended, stored.listed["jobs"][:-1]) and running["id"] == "running"
+    assert stored.kestrel("outliers", "scored", "--top=5").stdout == stored.listed["outliers"]
+
+
+def check_the_results(stored):
+    for job in (job for job in stored.listed["jobs"] if job["state"] == "committed"):
+        then, now = stored.folder / "exports" / job["id"], stored.folder / f"export-{job['id']}"
+        stored.kestrel("export", job["id"], now)
+        assert pq.read_table(now).sort_by("id").equals(pq.read_table(then).sort_by("id"))
+        assert json.loads((now / "_report.json").read_text())["digest"] == job["digest"]
+        options = [f"--k={job['options']['k']}", *["--scores"] * bool(job["options"]["scores"])]
+        rerun = stored.kestrel("run", job["dataset"], "--job", job["id"], *options)
+        assert "had already committed" in rerun.stdout
+        stored.kestrel("verify", job["id"])
+
+
+def check_that_only_what_was_given_up_is_collected(stored):
+    given_up, client = set(stored.listed["given_up"]), etcd.connect(stored.config)
+    assert given_up <= {path.parent.name for path in stored.before}
+    Rig.until(lambda: given_up.isdisjoint(path.parent.name for path in stored.files()))
+    kept = {path for path in stored.before if path.parent.name.startswith("batch-") or "-rows-" in path.name}
+    unfinished = {job.value["folder"] for job in client.list(keys.JOBS) if job.value["id"] == "running"}
+    sealed = {folder for folder, _, _ in health.all_files(client)} - unfinished
+    batches = {path.parent.name for path in kept if path.parent.name.startswith("batch-")} - given_up
+    assert batches - sealed == {stored.listed["orphan"]}
+    kept = {path for path in kept if path.parent.name in sealed | batches and path.suffix == ".parquet"}
+    assert kept and kept <= stored.files()
+    assert [orphan["folder"] for orphan in stored.json("orphans")] == [stored.listed["orphan"]]
+
+
+def check_that_nothing_is_ingested_twice(stored):
+    for _, dataset, path, _, batch, *options in stored.listed["ingests"]:
+        if batch in ("tuesday", "thursday"):
+            again = stored.json("ingest", dataset, stored.folder / path, *options)
+            assert (again["name"], again["new"]) == (batch, False)
+
+
+def digest_of(rows: pa.Table, k: int, **options) -> str:
+    return kestrel.knn(rows, k=k, **options).report["digest"]
+
+
+def digest_of_run(stored, dataset: str, job: str, *options) -> str:
+    stored.kestrel("run", dataset, "--job", job, *options)
+    return next(each["digest"] for each in stored.json("jobs") if each["id"] == job)
+
+
+def check_the_unfinished_jobs(stored):
+    rows = stored.rows("angles", "monday", "tuesday")
+    assert digest_of_run(stored, "angles", "running", "--k=3") == digest_of(rows, 3, metric="cosine")
+    refused = stored.kestrel("run", "cards", "--job=cancelled", "--k=4", check=False)
+    assert refused.returncode == errors.ConflictError.exit_code and "wednesday" in refused.stderr
+    rows = stored.rows("cards", "tuesday", "wednesday")
+    assert digest_of_run(stored, "cards", "cancelled", "--k=4", "--same-batches") == digest_of(rows, 4)
+
+
+def check_the_orphan(stored):
+    refused = stored.kestrel("run", "named", "--job=early", check=False)
+    assert refused.returncode == errors.ConflictError.exit_code
+    stored.kestrel("orphans", "adopt", "--all")
+    assert [batch["name"] for batch in stored.json("batches", "named")] == ["monday", "tuesday", "orphan"]
+
+
+def check_new_batches_and_jobs(stored):
+    for number, (dataset, options) in enumerate(OPTIONS.items(), 100):
+        pq.write_table(table(dataset, number), path := stored.folder / f"inputs/{dataset}-new.parquet")
+        assert stored.json("ingest", dataset, path, "--batch=new", *options)["new"]
+        digest = digest_of_run(stored, dataset, f"new-{dataset}", "--k=3")
+        rows = stored.rows(dataset, *(batch["name"] for batch in stored.json("batches", dataset)))
+        if dataset == "keyed":  # Its rows are numbered by batch, so one process would give them other ids.
+            stored.kestrel("verify", "new-keyed")
+        else:
+            columns = {"vector_column": list("wxyz")} if dataset == "named" else {}
+            assert digest == digest_of(
+                rows, 3, metric="cosine" if dataset == "angles" else "euclidean", **columns
+            )
