@@ -4,13 +4,14 @@ PYTHON ?= python3
 BIN := .venv/bin
 export PATH := $(CURDIR)/$(BIN):$(PATH):$(HOME)/.cargo/bin
 
-# One worker of pytest for so many cores. A test of a real cluster mostly waits, and a seed is pinned to four cores.
+# One worker of pytest for so many cores. A test of a real cluster mostly waits, and a seed has four cores to itself.
 workers = $(shell echo $$(( ($$(nproc) + $(1) - 1) / $(1) )))
-LOCAL_WORKERS ?= $(call workers,4)
+LOCAL_WORKERS ?= $(call workers,8)
 CLUSTER_WORKERS ?= $(call workers,2)
-SEED_WORKERS ?= $(call workers,8)
 OTHER_WORKERS ?= $(call workers,8)
-PYTEST := pytest --quiet --dist worksteal --durations 10 -p no:cacheprovider
+SEED_WORKERS ?= $(shell echo $$(( $$(nproc) < 16 ? 1 : $$(nproc) / 16 )))
+PYTEST_OPTIONS := --quiet --dist worksteal --durations 10 -p no:cacheprovider
+PYTEST := scripts/on-cores others pytest $(PYTEST_OPTIONS)
 LOCAL_TESTS := tests/local tests/test_verify.py
 SEED_TESTS := tests/faults/test_seeds.py
 UPGRADE_TESTS := tests/cluster/etcd/test_etcd_versions.py
@@ -18,7 +19,7 @@ UPGRADE_TESTS := tests/cluster/etcd/test_etcd_versions.py
 # On a disk that other tests are filling, one fsync of etcd's can outlast a lease.
 MEMORY = $(shell test "$$(df --output=avail -BG /dev/shm | tr -dc 0-9)" -ge 32 && echo --tmpdir=/dev/shm)
 pytest_in_memory = folder=$$(mktemp -d $(MEMORY)) && PYTEST_DEBUG_TEMPROOT=$$folder $(PYTEST) $(1) && rm -rf $$folder
-# With `--jobs`, work that only computes takes the time that the clusters leave, and so never delays their leases.
+# With `--jobs`, work that has no time limit takes what the other tests leave, on any core.
 SPARE_TIME := chrt --idle 0
 # Every source file is type-checked, but for those that are older than the check.
 TYPED = $(filter-out $(file < scripts/untyped-files),$(shell find python bench -name '*.py' -o -name '*.pyi'))
@@ -47,7 +48,7 @@ test-rust: build
 
 test-local: build test-tools $(BIN)/versitygw
 	PYTHONPATH=python lint-imports --no-cache --no-logo
-	$(SPARE_TIME) $(PYTEST) --numprocesses $(LOCAL_WORKERS) $(LOCAL_TESTS)
+	$(PYTEST) --numprocesses $(LOCAL_WORKERS) $(LOCAL_TESTS)
 
 test-clusters: build test-tools $(BIN)/versitygw
 	$(call pytest_in_memory,--numprocesses $(CLUSTER_WORKERS) tests/cluster --ignore=$(UPGRADE_TESTS))
@@ -56,7 +57,7 @@ test-upgrades: build $(ETCDS)
 	$(call pytest_in_memory,$(UPGRADE_TESTS))
 
 test-seeds: build test-tools
-	$(PYTEST) --numprocesses $(SEED_WORKERS) $(SEED_TESTS)
+	scripts/on-cores seeds pytest $(PYTEST_OPTIONS) --numprocesses $(SEED_WORKERS) $(SEED_TESTS)
 
 test-others: build test-tools $(BIN)/versitygw
 	$(PYTEST) --numprocesses $(OTHER_WORKERS) $(addprefix --ignore=,$(LOCAL_TESTS) tests/cluster $(SEED_TESTS))
@@ -71,7 +72,7 @@ planted-bugs: build test-tools  ## Show that the promise check catches the bugs 
 	python -m tests.faults plant
 
 recipes: build .venv-peers/installed  ## The recipes for other libraries, against those libraries
-	PYTHONPATH=python $(SPARE_TIME) .venv-peers/bin/pytest --noconftest tests/recipes
+	PYTHONPATH=python scripts/on-cores others .venv-peers/bin/pytest --noconftest tests/recipes
 
 peers: build .venv-peers/installed  ## Wall time beside Faiss, SciPy and pykdtree
 	PYTHONPATH=python .venv-peers/bin/python bench/peers.py
@@ -122,7 +123,7 @@ $(BIN)/versitygw: | .venv/installed
 $(BIN)/etcd-%: | .venv/installed
 	@scripts/require go:golang-go
 	cd $$(mktemp -d) && trap 'rm -r "$$PWD"' EXIT && go mod init etcd && go get go.etcd.io/etcd/server/v3@v$* \
-		&& $(SPARE_TIME) go build -o $(CURDIR)/$@ go.etcd.io/etcd/server/v3
+		&& go build -o $(CURDIR)/$@ go.etcd.io/etcd/server/v3
 
 build-tools:
 	@scripts/require cc:build-essential protoc:protobuf-compiler $(PYTHON):python3

@@ -29,7 +29,10 @@ def worker_number() -> int:
 
 
 @pytest.fixture(scope="session", autouse=True)
-def _stagger(worker_number):
+def _start_apart(worker_number):
+    """Linux shares the processor between sessions first, and each cluster has several. So each worker takes one too."""
+    if "PYTEST_XDIST_WORKER" in os.environ:
+        os.setsid()
     time.sleep(STAGGER_SECONDS * worker_number)
 
 

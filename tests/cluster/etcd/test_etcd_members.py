@@ -104,7 +104,7 @@ def test_an_old_disk_and_a_lagging_one_cannot_outvote_the_newest(start_cluster):
     assert (0, 0) < ends[1] < ends[0] < ends[2]
     early = [cluster.popen("host", "--name", host) for host in ("host0", "host1")]
     for supervisor in early:
-        verdict = next(line for line in supervisor.stderr if "etcd.supervisor" in line)
+        verdict = next(line for line in supervisor.stderr if "etcd_supervisor" in line)
         assert "waits for host2" in verdict
     for supervisor in early:
         supervisor.terminate()

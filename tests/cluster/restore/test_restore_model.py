@@ -241,7 +241,7 @@ def test_a_cold_start_need_not_hear_from_retired_hosts(retired, spoiled_disks):
 
 
 def test_the_model_finds_a_restore_on_a_retired_host(monkeypatch):
-    monkeypatch.setattr(cold_start, "better_founder", lambda *_: None)
+    monkeypatch.setattr(exclusion, "better_founder", lambda *_: None)
     assert explore(hosts=5, restores=1, spoiled_disks=0, retired=1)[0]
 
 
