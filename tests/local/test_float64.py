@@ -269,9 +269,12 @@ def test_what_is_stored_as_float32_is_still_refused(tmp_path):
 def test_ctrl_c_stops_the_search():
     points = noise(np.random.default_rng(6), 400_000, 32)
     timer = threading.Timer(1, signal.raise_signal, [signal.SIGINT])
+    # A shell starts a command in the background with that signal ignored.
+    handler = signal.signal(signal.SIGINT, signal.default_int_handler)
     timer.start()
     try:
         with pytest.raises(KeyboardInterrupt):
             kestrel.knn(points, threads=1)
     finally:
         timer.cancel()
+        signal.signal(signal.SIGINT, handler)
