@@ -146,7 +146,12 @@ impl Durability {
         }
         let (has_tasks, mut copies) = (!job.needs.all().is_empty(), Vec::new());
         let kinds = job.graph.kinds().filter(|kind| kind.is_durable() && *kind != Kind::Shard);
-        for (file, _) in kinds.flat_map(|kind| job.lineage.files(kind)) {
+        // While every readable copy counts, only the files that are on one host need be looked at.
+        let doubtful = |kind| match has_tasks && laggards.is_empty() {
+            true => Vec::from_iter(job.lineage.availability().exposed(kind)),
+            false => job.lineage.files(kind).map(|(id, _)| id).collect(),
+        };
+        for file in kinds.flat_map(doubtful) {
             let is_sound = |node: &NodeId| {
                 (nodes.can_store(*node) && !laggards.contains(node))
                     || self.confirmed.contains(&(file, *node))

@@ -1,6 +1,6 @@
 //! Garbage collection: finds the scratch files that are of no more use, even to a recovery.
 
-use kestrel_task::{Class, FileId, Input, Kind, TaskId};
+use kestrel_task::{Class, FileId, Input, Kind, Stage, StageSpec, TaskId};
 
 use crate::job::Job;
 use crate::policy::FREE_PER_INPUT_MIN;
@@ -16,11 +16,18 @@ pub fn find(job: &Job) -> Vec<(FileId, NodeId)> {
         let mut made_from_it = job.graph.readers(kind).flat_map(|spec| &spec.outputs);
         let is_retired = is_used_up && made_from_it.all(|made| made.is_durable() || retired.contains(made));
         retired.extend(is_retired.then_some(kind));
+        let readers = Vec::from_iter(job.graph.readers(kind));
+        // Most files are passed over here, a kind at a time, because some stage has yet to read any of them.
+        let may_be_spent =
+            kind.class() == Class::State && !readers.iter().any(|spec| is_all_needed(job, spec.stage));
+        if !is_used_up && !may_be_spent {
+            continue;
+        }
         for (id, file) in job.lineage.files(kind) {
             let goes = |node: &&NodeId| {
                 is_retired
                     || is_used_up && is_filling[**node as usize]
-                    || kind.class() == Class::State && is_spent(job, id, **node, &retired)
+                    || may_be_spent && is_spent(job, id, **node, &readers, &retired)
             };
             doomed.extend(file.holders.iter().filter(goes).map(|node| (id, *node)));
         }
@@ -28,9 +35,14 @@ pub fn find(job: &Job) -> Vec<(FileId, NodeId)> {
     doomed
 }
 
+/// Whether the stage has tasks, and every one of them must run.
+fn is_all_needed(job: &Job, stage: Stage) -> bool {
+    job.needs.among(stage, 0..u32::MAX).len() == (job.graph.tasks(stage) as usize).max(1)
+}
+
 /// Whether every reader of a state file has run, and could have to run again only if `node` were lost.
 /// The copy on `node` would then be lost too, so it can never be read again.
-fn is_spent(job: &Job, id: FileId, node: NodeId, retired: &[Kind]) -> bool {
+fn is_spent(job: &Job, id: FileId, node: NodeId, readers: &[&StageSpec], retired: &[Kind]) -> bool {
     let shares_its_fate = |kind: Kind, index| {
         let made = job
             .lineage
@@ -38,7 +50,8 @@ fn is_spent(job: &Job, id: FileId, node: NodeId, retired: &[Kind]) -> bool {
             .filter(|_| !kind.is_durable() && !retired.contains(&kind));
         made.is_none_or(|file| file.holders.contains(&node) || file.freed_from.contains(&node))
     };
-    job.graph.readers(id.kind).all(|spec| {
+    // The last readers are the likeliest to have yet to run.
+    readers.iter().rev().all(|spec| {
         let input: Input = spec.input(id.kind).expect("it is a reader");
         job.graph.consumers(spec.stage, input, id.index).all(|index| {
             job.needs.get(TaskId { stage: spec.stage, index }).is_none()

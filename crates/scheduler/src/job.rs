@@ -71,6 +71,12 @@ impl Job {
         }
     }
 
+    /// Has the lineage find which files are short of copies, with the nodes as they are now.
+    pub fn review_files(&mut self) {
+        let host = |node| self.nodes.is_readable(node).then(|| self.nodes[node].host);
+        self.lineage.review(self.nodes.ids().map(host).collect());
+    }
+
     /// `None` until round 0 has ended.
     pub fn plan(&self) -> Option<&PlanSummary> {
         self.metrics.plan()

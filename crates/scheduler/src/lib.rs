@@ -7,7 +7,7 @@
 //!
 //! | | |
 //! |---|---|
-//! | `lineage`, `needs` | Which files exist and where, and so which tasks must run. |
+//! | `lineage`, `availability`, `needs` | Which files exist and where, and so which tasks must run. |
 //! | `nodes` | The failure detector: which nodes can be read, given files, or given tasks. |
 //! | `attempts` | What is in flight. |
 //! | `times` | How long each task takes. |
@@ -31,6 +31,7 @@
 
 mod assignment;
 mod attempts;
+mod availability;
 mod budget;
 mod cores;
 mod durability;

@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use kestrel_task::{Dependencies, FileId, Graph, Input, Kind, Stage, TaskId};
 
+use crate::availability::{Availability, ReadableHosts};
 use crate::protocol::{NodeId, Receipt};
 
 /// One output of one task, or a shard.
@@ -58,6 +59,9 @@ pub struct Lineage {
     shuffle_bytes: HashMap<Kind, Vec<u64>>,
     /// See [`kestrel_task::Revision::early_senders`]. Empty until that is known.
     early_senders: Vec<Vec<Vec<u32>>>,
+    availability: Availability,
+    /// The files that were made or lent out to be changed, since `availability` was brought up to date.
+    touched: Vec<FileId>,
 }
 
 impl Lineage {
@@ -71,9 +75,12 @@ impl Lineage {
             inboxes: Vec::new(),
             shuffle_bytes: HashMap::new(),
             early_senders: Vec::new(),
+            availability: Availability::default(),
+            touched: Vec::new(),
         };
         lineage.extend(graph);
         lineage.files[Kind::Shard as usize] = shards.into_iter().map(Some).collect();
+        lineage.touch_all(Kind::Shard);
         lineage
     }
 
@@ -136,6 +143,7 @@ impl Lineage {
 
     /// See [`Self::file`].
     pub fn file_mut(&mut self, id: FileId) -> Option<&mut File> {
+        self.touched.push(id);
         self.files.get_mut(id.kind as usize)?.get_mut(id.index as usize)?.as_mut()
     }
 
@@ -147,8 +155,32 @@ impl Lineage {
 
     /// See [`Self::files`].
     pub fn files_mut(&mut self, kind: Kind) -> impl Iterator<Item = (FileId, &mut File)> {
+        self.touch_all(kind);
         let files = self.files[kind as usize].iter_mut().zip(0..);
         files.filter_map(move |(file, index)| Some((FileId { kind, index }, file.as_mut()?)))
+    }
+
+    fn touch_all(&mut self, kind: Kind) {
+        self.touched.extend((0..self.files[kind as usize].len() as u32).map(|index| FileId { kind, index }));
+    }
+
+    /// Brings [`Self::availability`] up to date.
+    pub fn review(&mut self, hosts: ReadableHosts) {
+        if self.availability.note_nodes(hosts) {
+            Arc::clone(&self.graph).kinds().for_each(|kind| self.touch_all(kind));
+        }
+        let mut availability = std::mem::take(&mut self.availability);
+        for id in std::mem::take(&mut self.touched) {
+            self.file(id).into_iter().for_each(|file| availability.note_file(id, file));
+        }
+        self.availability = availability;
+    }
+
+    /// # Panics
+    /// If any file may have changed since [`Self::review`].
+    pub fn availability(&self) -> &Availability {
+        assert!(self.touched.is_empty(), "the files have changed since they were reviewed");
+        &self.availability
     }
 
     /// The nodes that hold the file, whether or not they are up.
@@ -273,6 +305,7 @@ impl Lineage {
                 .for_each(|(key, bytes)| totals[*key as usize] += bytes);
             file.keys.clone_from(&written.keys);
             self.files[written.kind as usize][index as usize] = Some(file);
+            self.touched.push(id);
         }
         self.mark_run(stage, index, false);
         Ok(())

@@ -193,6 +193,8 @@ pub struct Metrics {
     /// What each task's first success moved.
     first_kinds: BTreeMap<Kind, Traffic>,
     first_successes: BTreeMap<TaskId, Cost>,
+    /// How many of those each stage has.
+    success_counts: BTreeMap<Stage, usize>,
     /// The result files that are in `rows`, `digest` and `result_bytes`.
     counted: HashSet<(Kind, u32)>,
     duplicate_groups: Vec<DuplicateGroup>,
@@ -219,6 +221,7 @@ impl Metrics {
             earlier_runs: BTreeMap::new(),
             first_kinds: BTreeMap::new(),
             first_successes: BTreeMap::new(),
+            success_counts: BTreeMap::new(),
             counted: HashSet::new(),
             duplicate_groups: Vec::new(),
             rows: 0,
@@ -266,6 +269,7 @@ impl Metrics {
             self.add_output(task, output, &written);
             if !self.first_successes.contains_key(&task) {
                 add_traffic(&mut self.first_kinds, &written, &receipt.read);
+                *self.success_counts.entry(task.stage).or_default() += 1;
             }
             let cost = || Cost { written, read: receipt.read.clone(), copies: output.copies, cpu_seconds };
             self.first_successes.entry(task).or_insert_with(cost);
@@ -387,7 +391,7 @@ impl Metrics {
 
     /// How many of the stage's tasks have had a success.
     pub(crate) fn successes(&self, stage: Stage) -> usize {
-        self.costs(stage).count()
+        self.success_counts.get(&stage).copied().unwrap_or(0)
     }
 
     fn costs(&self, stage: Stage) -> impl Iterator<Item = &Cost> {

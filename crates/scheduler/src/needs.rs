@@ -2,14 +2,14 @@
 //!
 //! Nothing is remembered of what was lost or why. The search starts from the results and walks the
 //! stages backwards, so a task runs again only if a file that is still needed has no readable copy.
-//! It is linear in tasks and files, and looks at pairs only for a shuffle that is lost or still awaited.
+//! It is linear in tasks and lost files, and looks at pairs only for a shuffle that is lost or still awaited.
 
 use std::ops::Range;
 use std::sync::Arc;
 
 use kestrel_task::{Class, FileId, Graph, Input, Kind, Stage, TaskId};
 
-use crate::lineage::{File, Lineage};
+use crate::lineage::Lineage;
 
 /// Every job ends in this round, even one that has no stage in it.
 pub const LAST_ROUND: u8 = 4;
@@ -116,6 +116,9 @@ impl Lineage {
             else {
                 continue;
             };
+            if self.count(stage).0 == graph.tasks(stage) as usize {
+                continue;
+            }
             let open = (0..graph.tasks(stage)).filter(|index| self.has_run(stage, *index) == Some(false));
             let idle: Vec<u32> = if let Input::Shuffle(kind) = input {
                 let is_delivered = self.is_delivered(kind);
@@ -123,6 +126,9 @@ impl Lineage {
             } else {
                 let kind = input.kind();
                 let producer = graph.producer(kind).expect("a task cannot lack its shard").stage;
+                if self.count(producer).0 == 0 {
+                    continue;
+                }
                 let wrote_none = |index| {
                     self.has_run(producer, index) == Some(true) && self.file(FileId { kind, index }).is_none()
                 };
@@ -132,17 +138,12 @@ impl Lineage {
         }
     }
 
-    /// What must run, given which nodes' files can be read.
-    pub fn needs(&mut self, is_readable: &[bool]) -> Needs {
+    /// What must run, given which files could be read at the last [`Self::review`].
+    pub fn needs(&mut self) -> Needs {
         self.skip_idle_tasks();
         let mut lost: Vec<Vec<Loss>> = vec![Vec::new(); self.kind_count()];
-        for kind in self.graph().kinds() {
-            let is_lost = |file: &File| {
-                !file.is_external && !file.holders.iter().any(|node| is_readable[*node as usize])
-            };
-            let is_missed = kind.class() == Class::Result;
-            let files = self.files(kind).filter(|(_, file)| is_lost(file));
-            lost[kind as usize] = files.map(|(id, _)| Loss { index: id.index, is_missed }).collect();
+        for FileId { kind, index } in self.availability().lost() {
+            lost[kind as usize].push(Loss { index, is_missed: kind.class() == Class::Result });
         }
         let mut needs = Vec::new();
         for spec in self.graph().stages().iter().rev() {
@@ -161,6 +162,11 @@ impl Lineage {
             let (task, region) = (TaskId { stage, index }, per_region.map(|tasks| index / tasks));
             Need { task, region, is_redo, is_shortened: false, is_ready: true, wanted }
         };
+        let ((ran, all), is_missed) =
+            (self.count(stage), |kind: &Kind| lost[*kind as usize].iter().any(|loss| loss.is_missed));
+        if ran == all && !spec.outputs.iter().any(is_missed) {
+            return Vec::new();
+        }
         let mut needs: Vec<_> = (0..self.graph().tasks(stage))
             .map(|index| (self.has_run(stage, index) == Some(false)).then(|| need(index, false, u32::MAX)))
             .collect();
@@ -169,10 +175,8 @@ impl Lineage {
                 needs[loss.index as usize].get_or_insert(need(loss.index, true, 0)).wanted |= 1 << bit;
             }
         }
-        if needs.iter().any(Option::is_some) {
-            for &input in &spec.inputs {
-                self.wait_for(stage, input, &mut needs, &mut lost[input.kind() as usize]);
-            }
+        for &input in &spec.inputs {
+            self.wait_for(stage, input, &mut needs, &mut lost[input.kind() as usize]);
         }
         needs
     }
@@ -193,10 +197,11 @@ impl Lineage {
             }
             Input::Own(kind) | Input::Region(kind) | Input::Parts(kind) => {
                 let graph = self.graph();
-                if let Some(producer) = graph.producer(kind) {
+                if let Some(producer) = graph.producer(kind).filter(|_| !self.is_complete(kind)) {
                     let has_run = |index| self.has_run(producer.stage, index) == Some(true);
-                    for need in needs.iter_mut().flatten() {
-                        need.is_ready &= graph.sources(need.task, input).all(has_run);
+                    let has_begun = self.count(producer.stage).0 > 0;
+                    for need in needs.iter_mut().flatten().filter(|need| need.is_ready) {
+                        need.is_ready = has_begun && graph.sources(need.task, input).all(has_run);
                     }
                 }
                 for loss in lost {

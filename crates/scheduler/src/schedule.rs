@@ -173,8 +173,8 @@ impl Schedule {
             self.give_up_on(node, true);
         }
         let job = &mut self.job;
-        job.needs =
-            job.lineage.needs(&Vec::from_iter(job.nodes.ids().map(|node| job.nodes.is_readable(node))));
+        job.review_files();
+        job.needs = job.lineage.needs();
         self.round = self.round.max(job.needs.round(&job.graph));
         if job.lineage.tasks_done() > job.setup.history.tasks_done {
             job.setup.barren_turns = 0;
@@ -207,6 +207,7 @@ impl Schedule {
             };
             self.note_fault(node, why.to_owned());
         }
+        self.job.review_files();
         self.durability
             .second_copies(&self.job, &self.operations)
             .into_iter()
