@@ -33,6 +33,8 @@ pub struct Running {
     pub waits_until: f64,
     /// When its inputs arrive, if they have yet to.
     fetches_until: Option<f64>,
+    /// For how long it will wait, once it has computed, for its outputs to be stored.
+    storing_seconds: f32,
     /// The borrowed threads that have joined it. They stay to its end.
     borrowed_threads: u32,
     /// The sum of the inputs' contents.
@@ -154,7 +156,9 @@ impl Machines {
             disk_free_bytes: None,
         };
         let seconds_left = model.seconds(assignment.task, &assignment.wanted);
+        let recorded_waits = model.record.as_ref().map(|record| record.waits(assignment.task));
         let mut task = Running {
+            storing_seconds: recorded_waits.map_or(0.0, |waits| waits.outputs),
             assignment,
             started: now,
             seconds_left,
@@ -168,10 +172,13 @@ impl Machines {
             return self.all[node].hanging.push(task.assignment.attempt);
         }
         if self.is_lifelike {
-            let mut trial = task.receipt.clone();
-            let _ = self.read_inputs(node, &task.assignment, model, &mut trial, &mut Fetched::new());
-            let bytes: u64 = trial.read.iter().map(|read| read.remote_bytes).sum();
-            task.fetches_until = Some(now + bytes as f64 / FETCHED_BYTES_PER_SECOND);
+            let by_bytes = || {
+                let mut trial = task.receipt.clone();
+                let _ = self.read_inputs(node, &task.assignment, model, &mut trial, &mut Fetched::new());
+                trial.read.iter().map(|read| read.remote_bytes).sum::<u64>() as f64 / FETCHED_BYTES_PER_SECOND
+            };
+            task.fetches_until =
+                Some(now + recorded_waits.map_or_else(by_bytes, |waits| f64::from(waits.inputs)));
             (task.waits_until, task.receipt.cpu_seconds) = (f64::INFINITY, seconds_left);
         } else {
             self.fetch(node, &mut task, model, now);
@@ -219,7 +226,7 @@ impl Machines {
             task.waits_until += self.timeout_seconds();
         }
         if task.read.is_err() {
-            task.seconds_left = 0.0;
+            (task.seconds_left, task.storing_seconds) = (0.0, 0.0);
         }
         task.receipt.cpu_seconds = task.seconds_left;
     }
@@ -305,10 +312,11 @@ impl Machines {
                 hosts[machine.host].1 += f64::from(1 + task.borrowed_threads);
             }
         }
-        let mut ended = Vec::new();
+        let (mut ended, core_share) =
+            (Vec::new(), model.record.as_ref().map_or(1.0, |record| record.core_share));
         for (node, machine) in self.all.iter_mut().enumerate() {
             if machine.answers() && !machine.is_hung {
-                let mut budget = seconds * if machine.is_slow { 0.1 } else { 1.0 };
+                let mut budget = seconds * core_share * if machine.is_slow { 0.1 } else { 1.0 };
                 budget *= if machine.is_starved { 0.03 } else { 1.0 };
                 if let Some(task) = machine.running.iter().find(|task| task.waits_until <= now) {
                     let serial = SERIAL_SHARES[usize::from(task.assignment.stage.width != Width::Parts)];
@@ -322,6 +330,11 @@ impl Machines {
                     let spent = if task.waits_until <= now { task.seconds_left.min(budget) } else { 0.0 };
                     (task.seconds_left, budget) = (task.seconds_left - spent, budget - spent);
                     machine.cpu_seconds += spent;
+                    if task.waits_until <= now && task.seconds_left <= 0.0 && task.storing_seconds > 0.0 {
+                        task.receipt.waits.outputs = std::mem::take(&mut task.storing_seconds);
+                        // What is left of this tick counts towards the wait.
+                        task.waits_until = now - budget / core_share + f64::from(task.receipt.waits.outputs);
+                    }
                     task.waits_until <= now && task.seconds_left <= 0.0
                 };
                 ended.extend(machine.running.extract_if(.., is_done).map(|task| (node, task)));
@@ -373,7 +386,7 @@ impl Machines {
     pub fn cancel(&mut self, node: usize, is_meant: impl Fn(&Assignment) -> bool) {
         for task in self.all[node].running.iter_mut().filter(|task| is_meant(&task.assignment)) {
             task.receipt.cpu_seconds -= task.seconds_left.max(0.0);
-            task.fetches_until = None;
+            (task.fetches_until, task.storing_seconds) = (None, 0.0);
             (task.read, task.seconds_left, task.waits_until) = (Err(TaskError::Cancelled), 0.0, 0.0);
         }
     }

@@ -10,6 +10,10 @@ mod limit;
 mod machines;
 mod model;
 mod parts;
+mod record;
+mod recorded;
+#[expect(dead_code, reason = "only the example `replay` prints all the figures")]
+mod replay;
 mod setbacks;
 mod world;
 

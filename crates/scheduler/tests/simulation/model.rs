@@ -1,4 +1,4 @@
-//! A made-up job over the real stage table, and its right answer.
+//! A made-up or recorded job over the real stage table, and its right answer.
 //!
 //! A file's content is a hash of its name and of everything that its task read. So a task that is
 //! handed too few files, or the wrong ones, changes every result downstream of it.
@@ -10,6 +10,8 @@ use kestrel_task::{
     Class, Dependencies, FileId, Forecast, Graph, Input, JobSpec, Kind, PlanSummary, Revision, Stage, TaskId,
     TaskOutput, Width,
 };
+
+use crate::record::Record;
 
 /// The replication that a job with parts has, undisturbed.
 pub const PARTED_REPLICATION: f64 = 1.6;
@@ -66,6 +68,8 @@ pub struct Model {
     has_own_senders: bool,
     /// Whether its files have the sizes of connected data, and its plan forecasts them.
     has_real_sizes: bool,
+    /// The real job that gives all its times, sizes and readers, in place of those that are made up here.
+    pub record: Option<Record>,
     /// Every file of an undisturbed run.
     pub truth: BTreeMap<FileId, Output>,
 }
@@ -93,8 +97,33 @@ impl Model {
             "scores": (seed % 2 == 1).then_some("combined"),
             "workers": workers, "worker_threads": 1, "worker_memory_bytes": 3u64 << 30,
         });
-        let spec = serde_json::from_value(spec).unwrap();
-        let mut model = Model {
+        let mut model = Model::unrun(seed, serde_json::from_value(spec).unwrap(), regions, segments, parts);
+        model.graph = Graph::new(&model.spec, Some(&model.plan()));
+        model.run();
+        // Files are left out at random, so a tiny job may be left with no rows at all, as no real one is.
+        if model.rows().next().is_none() {
+            println!("model {seed} has no rows, and is drawn again");
+            return Model::with_segments(seed + (1 << 40), workers, shards, regions, segments, parts);
+        }
+        model
+    }
+
+    pub fn recorded(record: Record) -> Model {
+        let mut model = Model::unrun(
+            0,
+            record.spec.clone(),
+            record.plan.chosen.layout.regions,
+            1,
+            record.plan.chosen.layout.parts,
+        );
+        (model.graph, model.record) = (Graph::new(&record.spec, Some(&record.plan)), Some(record));
+        model.run();
+        model
+    }
+
+    /// A job that has no plan and no files yet.
+    fn unrun(seed: u64, spec: JobSpec, regions: u32, segments: u32, parts: u32) -> Model {
+        Model {
             seed,
             graph: Graph::new(&spec, None),
             spec,
@@ -110,16 +139,9 @@ impl Model {
             is_memory_tight: false,
             has_own_senders: false,
             has_real_sizes: segments > 1 || parts > 1,
+            record: None,
             truth: BTreeMap::new(),
-        };
-        model.graph = Graph::new(&model.spec, Some(&model.plan()));
-        model.run();
-        // Files are left out at random, so a tiny job may be left with no rows at all, as no real one is.
-        if model.rows().next().is_none() {
-            println!("model {seed} has no rows, and is drawn again");
-            return Model::with_segments(seed + (1 << 40), workers, shards, regions, segments, parts);
         }
-        model
     }
 
     /// Undivided regions with sizes like real ones: much state, and a replication that leaves little room under 2.
@@ -239,6 +261,9 @@ impl Model {
 
     /// Files that can leave a task idle are sometimes not written.
     fn exists(&self, id: FileId) -> bool {
+        if let Some(record) = &self.record {
+            return record.bytes(id).is_some();
+        }
         if self.is_for_scores_only(id.kind) {
             return false;
         }
@@ -260,6 +285,14 @@ impl Model {
     }
 
     fn add(&mut self, id: FileId, read: u64) {
+        let (bytes, keys) = match &self.record {
+            Some(record) => (record.bytes(id).expect("the file exists"), record.keys(id)),
+            None => self.made_up_bytes_and_keys(id),
+        };
+        self.truth.insert(id, Output { content: Model::content(id, read), bytes, keys });
+    }
+
+    fn made_up_bytes_and_keys(&self, id: FileId) -> (u64, Vec<u32>) {
         let mut dice = Dice(hash((self.seed, id, "keys")));
         let reader = self.graph.stages().iter().find(|spec| spec.inputs.contains(&Input::Shuffle(id.kind)));
         let readers = reader.map_or(self.regions, |spec| self.graph.tasks(spec.stage)) as usize;
@@ -296,7 +329,7 @@ impl Model {
             _ if matches!(id.kind, Kind::IdCollisions | Kind::WholeIds) => share / 1000,
             _ => share / 4,
         };
-        self.truth.insert(id, Output { content: Model::content(id, read), bytes, keys });
+        (bytes, keys)
     }
 
     /// The even seeds of jobs with many parts are connected data: every region writes to every other.
@@ -333,6 +366,9 @@ impl Model {
 
     /// How much of this shuffle a reader gets, where the mean is 1.
     pub fn shuffle_size(&self, kind: Kind, key: u32) -> f64 {
+        if let Some(record) = &self.record {
+            return record.shuffle_size(kind, key);
+        }
         let is_for_parts = self.graph.readers(kind).any(|spec| spec.width == Width::Parts);
         match key % self.parts {
             _ if !is_for_parts || !self.has_uneven_parts => 1.0,
@@ -383,6 +419,9 @@ impl Model {
 
     /// On a core of its own, in about the proportions of a real job.
     pub fn seconds(&self, task: TaskId, wanted: &[Kind]) -> f64 {
+        if let Some(record) = &self.record {
+            return record.seconds(task, wanted);
+        }
         let spec = self.graph.spec(task.stage);
         let usual = match (spec.round, spec.width) {
             _ if self.is_divided() && spec.is_regional() => {
@@ -425,12 +464,18 @@ impl Model {
             output.plan = Some(self.plan());
         }
         if task.stage == Stage::Balance {
-            let PlanSummary { region_seconds, region_later_seconds, .. } = self.plan();
-            let early_senders = (0..self.regions).map(|region| self.early_senders(region)).collect();
-            output.revision =
-                Some(Revision { sketches: 1e6, region_seconds, region_later_seconds, early_senders });
+            output.revision = Some(self.revision());
         }
         output
+    }
+
+    fn revision(&self) -> Revision {
+        if let Some(record) = &self.record {
+            return record.revision.clone();
+        }
+        let PlanSummary { region_seconds, region_later_seconds, .. } = self.plan();
+        let early_senders = (0..self.regions).map(|region| self.early_senders(region)).collect();
+        Revision { sketches: 1e6, region_seconds, region_later_seconds, early_senders }
     }
 
     /// The plan's bytes for each kind of exchange file. A job that is not divided is forecast a replication of 1.
@@ -450,6 +495,9 @@ impl Model {
     }
 
     fn plan(&self) -> PlanSummary {
+        if let Some(record) = &self.record {
+            return record.plan.clone();
+        }
         let (early, later) = if self.is_divided() { (0.4, 0.6) } else { (1.0, 1.0) };
         let seconds = |share| {
             Vec::from_iter(

@@ -15,21 +15,47 @@ use crate::faults::Fault;
 use crate::machines::{Machine, Machines, Stored, name, number};
 use crate::model::{Dice, Model};
 
-const TICK_SECONDS: f64 = 0.02;
-const DETECT_SECONDS: f64 = 1.0;
-const POLL_SECONDS: f64 = 0.5;
 const REPAIR_SECONDS: f64 = 2.0;
 const STALL_SECONDS: f64 = 60.0;
-/// No job here has half a minute of work. One that is neither committed nor failed by then hangs.
-const SECONDS_MAX: f64 = 5000.0;
-const SENT_BYTES_PER_SECOND: f64 = 800e6;
 const FOLDER: &str = "job";
+/// A made-up job that has outlived all its faults is waiting out a timer, so from this time on the ticks are long.
+const LONG_TICKS_FROM_SECONDS: f64 = 100.0;
+pub const LONG_TICK_SECONDS: f64 = 10.0 * Timing::SMALL.tick_seconds;
+
+/// How quickly the cluster notices things and moves files.
+#[derive(Clone, Copy)]
+pub struct Timing {
+    /// The step of simulated time, until the long ticks begin.
+    pub tick_seconds: f64,
+    /// For how long a node must be silent to be called down.
+    pub detect_seconds: f64,
+    /// Between two readings of a worker's meters.
+    pub poll_seconds: f64,
+    /// Of a copy of state.
+    pub sent_bytes_per_second: f64,
+    /// A job that is neither committed nor failed by then hangs.
+    pub seconds_max: f64,
+}
+
+impl Timing {
+    /// For the made-up jobs, none of which has half a minute of work.
+    const SMALL: Timing = Timing {
+        tick_seconds: 0.02,
+        detect_seconds: 1.0,
+        poll_seconds: 0.5,
+        sent_bytes_per_second: 800e6,
+        seconds_max: 5000.0,
+    };
+}
 
 pub struct World<'a> {
     model: &'a Model,
     pub machines: Machines,
     pub dice: Dice,
-    now: f64,
+    pub timing: Timing,
+    /// Repair keeps a shard's copies in different racks, each of this many hosts in a row.
+    rack_hosts: usize,
+    pub now: f64,
     schedule: Option<Schedule>,
     /// Counts coordinators. A reply goes only to the one that asked.
     turn: u64,
@@ -75,6 +101,10 @@ pub struct World<'a> {
 
 impl<'a> World<'a> {
     pub fn new(model: &'a Model, nodes_per_host: usize, seed: u64) -> World<'a> {
+        World::in_racks(model, nodes_per_host, 1, seed)
+    }
+
+    pub fn in_racks(model: &'a Model, nodes_per_host: usize, rack_hosts: usize, seed: u64) -> World<'a> {
         let count = model.spec.workers as usize;
         let machine = |node| Machine { host: node / nodes_per_host, ..Machine::default() };
         let mut world = World {
@@ -87,6 +117,8 @@ impl<'a> World<'a> {
                 plans_differently: false,
             },
             dice: Dice(seed),
+            timing: Timing::SMALL,
+            rack_hosts,
             now: 0.0,
             schedule: None,
             turn: 0,
@@ -136,19 +168,31 @@ impl<'a> World<'a> {
         let mut switches: Vec<_> =
             faults.iter().flat_map(|f| [(f.start, *f, true), (f.end, *f, false)]).collect();
         switches.sort_by(|a, b| b.0.total_cmp(&a.0));
-        let (mut faults_from, mut repair_at, mut step_at) = (f64::INFINITY, REPAIR_SECONDS, 0.0);
-        while self.now < SECONDS_MAX {
-            if self.schedule.as_ref().is_some_and(|schedule| schedule.round() >= self.fault_round) {
-                faults_from = faults_from.min(self.now);
+        let mut faults_from = f64::INFINITY;
+        self.run_with(|world| {
+            if world.schedule.as_ref().is_some_and(|schedule| schedule.round() >= world.fault_round) {
+                faults_from = faults_from.min(world.now);
             }
-            while let Some((_, fault, is_on)) = switches.pop_if(|switch| switch.0 <= self.now - faults_from) {
-                self.switch(fault, is_on);
+            while let Some((_, fault, is_on)) = switches.pop_if(|switch| switch.0 <= world.now - faults_from)
+            {
+                world.switch(fault, is_on);
             }
+        })
+    }
+
+    /// The same, with whatever `disturb` does to the world before each tick.
+    pub fn run_with(&mut self, mut disturb: impl FnMut(&mut Self)) -> Result<Report, Failure> {
+        let (mut repair_at, mut step_at) = (REPAIR_SECONDS, 0.0);
+        while self.now < self.timing.seconds_max {
+            disturb(self);
             if self.now >= repair_at {
                 repair_at += REPAIR_SECONDS;
                 self.repair_shards();
-                self.progress.extend(self.schedule.as_ref().map(|schedule| (self.now, schedule.progress())));
-                self.peak_bytes = self.peak_bytes.max(self.stored_bytes());
+                if self.is_watched() {
+                    self.progress
+                        .extend(self.schedule.as_ref().map(|schedule| (self.now, schedule.progress())));
+                    self.peak_bytes = self.peak_bytes.max(self.stored_bytes());
+                }
             }
             if self.now >= step_at {
                 step_at = self.now + self.step_seconds;
@@ -156,8 +200,8 @@ impl<'a> World<'a> {
                     return ending;
                 }
             }
-            // A job that has outlived all its faults is waiting out a timer.
-            let seconds = if self.now < 100.0 { TICK_SECONDS } else { 10.0 * TICK_SECONDS };
+            let seconds =
+                if self.now < LONG_TICKS_FROM_SECONDS { self.timing.tick_seconds } else { LONG_TICK_SECONDS };
             self.now += seconds;
             for receipt in self.machines.work(self.model, self.now, seconds) {
                 let is_ours = self.is_ours(receipt.attempt);
@@ -168,11 +212,17 @@ impl<'a> World<'a> {
                 }
             }
             self.do_operations();
-            if self.now % POLL_SECONDS < seconds {
+            if self.now % self.timing.poll_seconds < seconds {
                 self.poll_cpu();
             }
         }
         panic!("the job hangs: {:?}", self.schedule.as_ref().map(Schedule::progress));
+    }
+
+    /// Whether the job's progress and disk space are sampled, and its optional copies checked against its true sizes. A
+    /// recorded job is too large for the first, and its forecast may be worse than the second allows for.
+    fn is_watched(&self) -> bool {
+        self.model.record.is_none()
     }
 
     fn coordinate(&mut self) -> Option<Result<Report, Failure>> {
@@ -194,7 +244,9 @@ impl<'a> World<'a> {
         let actions = schedule.step(self.now, std::mem::take(&mut self.events));
         self.steps.push(started.elapsed().as_secs_f64());
         assert!(schedule.round() >= round, "the round went back");
-        if actions.iter().any(|action| matches!(action, Action::Copy { is_optional: true, .. })) {
+        if self.is_watched()
+            && actions.iter().any(|action| matches!(action, Action::Copy { is_optional: true, .. }))
+        {
             self.check_optional_copy();
         }
         for action in actions {
@@ -289,7 +341,8 @@ impl<'a> World<'a> {
         let Action::Copy { source, path, is_durable: false, .. } = action else { return 0.0 };
         let source = &mut self.machines.all[number(source)];
         let slowdown = if source.is_slow { 10.0 } else { 1.0 };
-        let seconds = self.model.truth[&self.ids[path]].bytes as f64 / SENT_BYTES_PER_SECOND * slowdown;
+        let seconds =
+            self.model.truth[&self.ids[path]].bytes as f64 / self.timing.sent_bytes_per_second * slowdown;
         source.sends_until = source.sends_until.max(self.now) + seconds;
         self.first_theft_at = self.first_theft_at.min(self.now);
         source.sends_until - self.now
@@ -375,7 +428,7 @@ impl<'a> World<'a> {
                     };
                     self.events.push(Event::Up(member));
                 }
-            } else if self.now - *heard_at > if machine.is_dead { 0.1 } else { DETECT_SECONDS } {
+            } else if self.now - *heard_at > if machine.is_dead { 0.1 } else { self.timing.detect_seconds } {
                 self.events.extend(seen.take().map(|_| Event::Down(name(node))));
             }
         }
@@ -423,7 +476,7 @@ impl<'a> World<'a> {
             shards: self.catalog.iter().zip(0..).map(shard).collect(),
             first_attempt: self.turn << 32,
             stall_seconds: STALL_SECONDS,
-            poll_seconds: POLL_SECONDS,
+            poll_seconds: self.timing.poll_seconds,
             plan_only: false,
             is_external: false,
             history: self.history.clone(),
@@ -469,8 +522,9 @@ impl<'a> World<'a> {
                 names.iter().map(|name| number(name)).filter(|node| all[*node].answers()).collect();
             if let [only] = live[..] {
                 let first = self.dice.below(all.len());
+                let rack = |node: usize| all[node].host / self.rack_hosts;
                 let fits = |node: &usize| {
-                    all[*node].answers() && names.iter().all(|name| all[number(name)].host != all[*node].host)
+                    all[*node].answers() && names.iter().all(|name| rack(number(name)) != rack(*node))
                 };
                 if let Some(node) = (0..all.len()).map(|step| (first + step) % all.len()).find(fits) {
                     let stored = all[only].disk[&id];
