@@ -56,6 +56,7 @@ as a sketch, and was *lent* whole. *Letters* are blocks of mail, and *tiles* wer
 |---|---|---|---|
 | [regions](regions.md) | Where should borders run? | Around dense cores, then along gaps, then between balanced pivots. | The tree and its bounds do. Tiles and the polish are gone. |
 | [forecast](forecast.md) | Can replication be known before any point moves? | Yes, by counting what a few thousand probes would send, given their true neighbours. | Yes. It also has the planner's rule. |
+| [balance-or-forecast](balance-or-forecast.md) | Why did 400 machines send 0.27 more than forecast? | About 0.05 for `balance`, and the rest is the forecast's error. | As an estimate. |
 | [one-region-for-each-node](one-region-for-each-node.md) | How is connected data cut for 400 nodes? | By one diagram, whose walls move to where few balls cross. | Yes, but [forecast](forecast.md) replaced its model of bytes. |
 
 ## The search inside a region
@@ -79,6 +80,8 @@ as a sketch, and was *lent* whole. *Letters* are blocks of mail, and *tiles* wer
 | [lending-cores](lending-cores.md) | How can idle nodes help without a copy? | They lend their cores to their host's busy nodes, even in the middle of a task. | Yes. |
 | [replication-budget](replication-budget.md) | How much may a job copy to save time? | What a projection from its measured bytes leaves under the limit. | Yes. |
 | [owners-and-helpers](owners-and-helpers.md) | How is the scheduler divided, and what makes a death cheap? | A region's task runs only where all its state is. Lost regions go to different hosts. | Yes. With one node to a host, a death still costs more than the aim. |
+| [replay](replay.md) | Can the simulation show what 400 separate machines did? | Yes, from their report: `match` to within 1%, and a loss to within 7%. It has the baseline for losses, racks and 1,000 machines. | Yes. |
+| [cheap-steps](cheap-steps.md) | Why did a step of the schedule take 17 ms at 400 machines? | Garbage collection, and walks over every file. It now takes a quarter of that. | Yes. |
 
 ## Storage and the cluster
 

@@ -87,8 +87,11 @@ pub struct Record {
 
 impl Record {
     /// # Errors
-    /// If the report is not that of a job with parts, on nodes of one core.
+    /// If the report is not that of a job with parts and the sketch exchange, or the machines are too few.
     pub fn new(report: &Report, scaling: Scaling) -> Result<Record, String> {
+        if scaling.machines.is_some_and(|machines| machines < 2) {
+            return Err("a job needs at least two machines".into());
+        }
         let first = first_successes(report);
         let has = |stage| first.keys().any(|task| task.stage == stage);
         let is_usable = |plan: &&PlanSummary| {
