@@ -49,3 +49,13 @@ from which a test makes members afresh with the same revisions. They are opened 
 The cluster's package got a folder for each concern at the same time. `restore/` lies below `storage/`, since an ingest writes a label and passes the gate.
 So `drop`, which consults the twins, left the catalog; the supervisor of a member, which reads write-offs, went to `host/`; and `disk.py` and `failures.py` lie beside the folders.
 `fence.py` and `cold_start.py` stay in `etcd/`, whose client needs them.
+
+## One routine for copies
+
+Orphans had a loop of their own that chose targets and copied. `Repair.copy` now does that for every file. `orphan_copies` still *finds* its files by asking the disks.
+To have their holders find them, as for other files, each orphan would need lists of copies in the catalog. A second restore would forget those, and nodes of `08b52fe` would not keep them. That was not built.
+
+## A rolling upgrade
+
+By hand, once: three hosts stored by `6ea3dbd` were started under `08b52fe`, which left 15 records without a checksum, and were then upgraded one by one. The first upgraded node left none.
+At each stage clients of both releases ingested, dropped each other's batches and read the same outliers. At the end each ran a job, with the same digest, and the disks held just the 15 folders that had a manifest.

@@ -11,7 +11,7 @@ import random
 import time
 from collections import defaultdict
 from collections.abc import Callable, Mapping
-from functools import cache
+from functools import cache, partial
 from typing import NamedTuple
 
 from kestrel import _native
@@ -30,7 +30,6 @@ log = logging.getLogger(__name__)
 #: A node that takes longer to list a folder is taken to hold none of it.
 _LISTING_SECONDS = 5.0
 _PASSES_SKIPPED = 15
-_TARGETS_TRIED = 3
 #: The least grace while a node that may have the second copy is away. A needless copy would stay until adoption,
 #: and keep its holder from being drained.
 _ABSENCE_SECONDS_MIN = 300.0
@@ -207,21 +206,9 @@ def _copy(repair: Repair, file: LoneFile, introduce: Callable[[str, Member], boo
 
     The others are not, or a full host could keep a file short for good.
     """
-    members, host = sorted(repair.members.values()), file.holders[0].host
-    targets = [member for member in members if member.host != host and member.name not in repair.draining]
+    targets = sorted(repair.takers([file.holders[0].host]))
     random.Random(file.path).shuffle(targets)
     targets[1:] = random.sample(targets[1:], len(targets[1:]))
-    targets.sort(key=lambda member: member.name in file.unreadable_on)
-    for target in targets[:_TARGETS_TRIED]:
-        _native.failpoint("repair.before_copy")
-        try:
-            if not introduce(file.folder, target):
-                return
-            repair.client.copy(
-                target.peer, file.path, file.checksum, [member.peer for member in file.holders]
-            )
-        except _native.StoreError as failure:
-            log.warning("cannot copy %s, of an orphan, to %s: %s", file.path, target.name, failure)
-        else:
-            log.info("copied %s, of an orphan, to %s", file.path, target.name)
-            return
+    targets.sort(key=lambda node: node in file.unreadable_on)
+    sources = [member.peer for member in file.holders]
+    repair.copy(file.path, file.checksum, sources, targets, partial(introduce, file.folder))

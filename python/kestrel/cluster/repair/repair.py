@@ -2,13 +2,14 @@
 
 There is no repair leader. A node owns up to the copies that it has lost, sends out those that it is
 the last to hold, and removes its own spare ones. journal/garbage-collection.md argues that this is safe.
-Only a node whose disk has failed needs help: one of the members fetches its last copies.
+Two kinds of file need the help of one member: the last copies on a disk that has failed (`rescue`), and those of
+orphans, which have no list in the catalog (`orphan_copies`). Each finds its files, and has `Repair` copy them.
 """
 
 import logging
 import random
 import time
-from collections.abc import Collection, Mapping
+from collections.abc import Callable, Collection, Mapping, Sequence
 from dataclasses import dataclass
 
 from kestrel import _native
@@ -110,26 +111,47 @@ class Repair:
         return hosts + min(expected, 1) < COPY_COUNT and senders[0] == self.node
 
     def _targets(self, copies: Copies) -> list[str]:
-        taken, barred = hosts_of(self._staying(copies.nodes), self.members), copies.nodes + copies.leaving
-        staying = self._staying(self.members)
-        return [node for node in staying if node not in barred and self.members[node].host not in taken]
+        taken = hosts_of(self._staying(copies.nodes), self.members)
+        return [node for node in self.takers(taken) if node not in copies.nodes + copies.leaving]
+
+    def takers(self, taken: Collection[str]) -> list[str]:
+        """The nodes that may be given a file which the hosts in `taken` have."""
+        return [node for node in self._staying(self.members) if self.members[node].host not in taken]
 
     def send(self, listed: CopyList, sources: list[tuple[str, str]]) -> None:
         """Has one more node fetch the file from `sources`, and lists it, if any will."""
+
+        def is_staying(target: Member) -> bool:
+            """It may have been drained after this pass began."""
+            return not listed.etcd.get(keys.draining(target.name), fast=True)
+
         targets = self._targets(listed.copies)
-        for target in random.sample(targets, min(len(targets), _TARGETS_TRIED)):
+        random.shuffle(targets)
+        if holder := self.copy(str(listed), listed.file.checksum, sources, targets, is_staying):
+            listed.add(holder)
+
+    def copy(
+        self,
+        path: str,
+        checksum: str,
+        sources: list[tuple[str, str]],
+        targets: Sequence[str],
+        prepare: Callable[[Member], bool],
+    ) -> Member | None:
+        """The first of a few `targets` to fetch the file, if any does. One is passed over if `prepare` is false."""
+        for target in (self.members[node] for node in targets[:_TARGETS_TRIED]):
             _native.failpoint("repair.before_copy")
-            if listed.etcd.get(keys.draining(target), fast=True):
-                continue  # It was drained after this pass began.
             try:
-                self.client.copy(self.members[target].peer, str(listed), listed.file.checksum, sources)
+                if not prepare(target):
+                    continue
+                self.client.copy(target.peer, path, checksum, sources)
             except _native.StoreError as failure:
-                log.warning("cannot copy %s to %s: %s", listed, target, failure)
+                log.warning("cannot copy %s to %s: %s", path, target.name, failure)
                 continue
             _native.failpoint("repair.after_copy")
-            listed.add(self.members[target])
-            log.info("copied %s to %s", listed, target)
-            return
+            log.info("copied %s to %s", path, target.name)
+            return target
+        return None
 
     def _proven_elsewhere(self, listed: CopyList, host_count: int) -> bool:
         """Has other listed nodes read their copies through, now."""
