@@ -184,6 +184,8 @@ and each sketch is in line with an entry and its centre, with that entry on the 
 So the test does not reach the last margin, which rests on the proof alone. At first it did not catch `e + E` without `U` either: that takes an error which is far longer than both the radius and `E`.
 Theorem 2 has no code yet, and was only read.
 
+[shallow-pairs](shallow-pairs.md) has what became of part 1.
+
 ## What is not proved
 
 - **A redone `match` from refined sketches.** It would cost 0.47 of the first, but a refined ball does not lie inside the coarse one, and which sketches overflow depends on the coarse counts. It finds other candidates, and so writes other bytes.
