@@ -73,4 +73,9 @@ In 32 regions a border is smaller than in 12, which may be why the whole job the
 - Take sides once replication has 0.03 to spare. Either patch changes what `match` writes, so `TASK_FORMAT` must rise with it. Neither raises it.
 - `balance` does not yet use the side to move load, and its model does not know the thin side's saving.
 - Two fronts for each plane, one of them masked, would let ranks by depth omit points without splitting a block. It was not tried.
-- The depth patch passed the crates' tests. The sides patch has had less testing, and no error was planted in either.
+
+## How far the patches were tested
+
+- **Depth** passed both crates' tests, `test_exact.py`, `test_forecast.py` and `test_dense_groups.py`, and 282 fuzzed jobs.
+- **Sides** passed the tests of `kestrel-rounds`, but for the comparison of kernels, which was not run. Nor were the Python tests or the fuzzer.
+  `any_rule.rs` caught each of three planted errors: two thin sides, sketches of rank zero that omit points, and a mask that does not allow for repeats.
