@@ -9,6 +9,7 @@ from kestrel import errors
 from kestrel.cluster import membership
 from kestrel.cluster.catalog import format, keys, migration
 from kestrel.cluster.catalog.datasets import Vacancy
+from kestrel.cluster.catalog.manifest import Copies
 from kestrel.cluster.etcd import Delete, Put
 
 
@@ -139,6 +140,25 @@ def test_what_an_earlier_release_sealed_outlasts_the_loss_of_its_manifest_and_re
         rig.until(lambda folder=folder: rig.etcd.get(keys.label(folder)))
         rig.kestrel("orphans", "adopt", folder)
     rig.kestrel("verify", "forgotten")
+
+
+@pytest.mark.parametrize("sign", ["tripwire", "no-drop"])
+def test_what_08b52fe_sealed_outlasts_such_a_loss_before_the_migration(rig, sign):
+    """Only one thing tells the loss from a purge by 6ea3dbd."""
+    batch, files = ingest(rig, sign)
+    sealing = [Put(keys.sealed(batch.folder), "!")]
+    if sign == "tripwire":
+        sealing.append(Put(keys.copies(batch.folder, "!"), Copies(()).encode()))
+        rig.client.ingest(sign, rig.points(100, 100), batch="other")
+        rig.client.drop(sign, "other")
+    damage = keys.manifest(batch.folder), keys.batch(sign, "b"), keys.content(sign, batch.digest)
+    rig.etcd.txn(then=[*sealing, *map(Delete, damage)])
+    migrate_again(rig)
+
+    assert outlasts_collection(rig, files)
+    rig.until(lambda: len(rig.etcd.list(keys.orphan(batch.folder))) == 2)
+    rig.kestrel("orphans", "adopt", batch.folder)
+    assert len(rig.client.run(sign, sign, k=2)) == 100
 
 
 def test_a_batch_that_an_earlier_release_purged_holds_up_no_job(rig):
