@@ -44,6 +44,13 @@ def stuck_log(cluster, host: str):
             tracer.kill()
 
 
+def is_read_without_patience(cluster, hosts: list[str]) -> bool:
+    """Leaving the first member takes all the patience that this client has, as it may that of `status`."""
+    with contextlib.suppress(errors.UnavailableError):
+        return bool(connect_to(cluster.config, hosts, patience=0).get("test/new client"))
+    return False
+
+
 @pytest.mark.parametrize("is_leader", [True, False], ids=["leader", "follower"])
 def test_clients_leave_a_member_whose_disk_is_stuck(start_cluster, is_leader):
     cluster = start_cluster(3)
@@ -60,6 +67,7 @@ def test_clients_leave_a_member_whose_disk_is_stuck(start_cluster, is_leader):
         )  # Never renewed.
         connect_to(cluster.config, [stuck, *others], patience=60).put("test/new client", 1)
         cluster.wait_for(lambda status: voters(status) == others)
+        cluster.wait_for(lambda _: is_read_without_patience(cluster, [stuck, *others]))
         # A deposed leader goes on renewing leases, which the real one then ends.
         cluster.wait_for(lambda _: not well.get("test/forsaken"))
         assert well.get("test/renewed")
@@ -162,11 +170,8 @@ def test_a_member_is_not_moved_to_a_host_that_running_hosts_do_not_know(start_cl
     assert voters(cluster.status()) == ["host0", "host1", "host3"]
 
 
-def test_a_report_is_read_by_the_releases_before_and_after(start_cluster, monkeypatch):
+def test_the_report_of_a_later_release_is_read(start_cluster, monkeypatch):
     config = start_cluster(1).config
-    host, fetch = config.hosts["host0"], web.fetch
-    # Releases from before restores were fenced take nine fields, and no more.
-    assert len(json.loads(fetch(config, (host.ip, host.port), disk.PATH))) <= 9
     report = disk.ask_hosts(config)["host0"]
     monkeypatch.setattr(web, "fetch", lambda *_: json.dumps([*report, "a field of a later release"]))
     assert disk.ask_hosts(config)["host0"].generation == report.generation

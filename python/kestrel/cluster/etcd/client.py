@@ -365,7 +365,7 @@ class Etcd:
     def call(self, method: Callable, *arguments: Any, idempotent: bool = False) -> Any:
         """Calls a method of `self.client`, again and again while that is safe and may help."""
         deadline = time.monotonic() + self.patience
-        maybe_applied, pause = False, 0.02
+        maybe_applied, has_moved, pause = False, False, 0.02
         while True:
             try:
                 return method(*arguments)
@@ -378,6 +378,10 @@ class Etcd:
             if kind == "rejected":
                 raise Rejected(f"etcd refused a request: {reason}")
             maybe_applied |= kind == "unknown"
+            if idempotent and not has_moved and "member or leader changed" in reason:
+                # Leaving a stuck member may take all the patience, and the next one has just answered.
+                has_moved = True
+                continue
             if time.monotonic() > deadline or (maybe_applied and not idempotent):
                 remedy = "check that the cluster is up, with most of its etcd members, and try again"
                 if "corrupt cluster" in reason:
