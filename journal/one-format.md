@@ -42,7 +42,9 @@ For the same reason a coordinator of `08b52fe` may fail such a retry, so jobs st
 **The fixtures** are clusters of three hosts, 66 and 72 KB packed, which each release stored itself. A member's log holds its ports, so they keep one database,
 from which a test makes members afresh with the same revisions. They are opened on Kestrel's etcd, on the user's, and through a restore after the migration.
 
-**Not mended.** If `6ea3dbd` purged a batch that a stopped job had pinned, which takes damage, nothing tells when. The migration vouches for what is left. A test that is expected to fail shows it.
+**A purge of unknown date.** If `6ea3dbd` purged a batch that a stopped job had pinned, which takes damage, nothing tells when. At first the migration vouched for what was left, and the retry then lacked that batch.
+It now vouches only if a tombstone, or the revision of the dataset's last drop, shows that the batch went before the pin. Asking for a tombstone alone also stopped the fixture's running job.
+The cost is that such a job must be deleted and started afresh if that release had purged one of its dataset's batches, and one was dropped after the job began. It had not committed, so nothing is lost.
 
 ## The folders
 

@@ -144,7 +144,6 @@ def test_a_batch_that_was_purged_before_the_job_does_not_stop_it(lone, release):
     assert len(lone.client.run(name, name, k=2)) == 100
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="nothing tells when it was purged")
 def test_the_migration_does_not_vouch_for_a_batch_that_an_earlier_release_lost(lone):
     two_batches(lone, "lost")
     cancelled_job(lone, "lost")

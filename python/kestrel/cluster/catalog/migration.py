@@ -9,6 +9,7 @@ lies in the catalog, so a backup of any age is taken up where it was. See journa
 import logging
 from collections.abc import Callable, Iterable, Sequence
 from functools import partial
+from math import inf
 from typing import NamedTuple, TypeVar
 
 from kestrel import _native
@@ -126,16 +127,21 @@ def _fingerprint(etcd: Etcd, job: Job, pin: Entry) -> str | None:
 
 
 def _may_have_lost_a_batch(etcd: Etcd, dataset: str, pinned: int) -> bool:
-    """Whether a batch that was recorded before that revision is known to have lost its manifest since."""
+    """Whether a batch that was recorded before that revision has lost its manifest, and nothing shows that it went earlier."""
     start = catalog.batch_purpose(dataset) + "-"
     traces = (keys.MANIFESTS, keys.DISCARDED, keys.COPIES)
     gets = [Get(keys.known(start), True), *(Get(kind + start, True, keys_only=True) for kind in traces)]
-    known, *found = catalog.read(etcd, gets).reads
+    record, known, *found = catalog.read(etcd, [Get(keys.dataset(dataset), keys_only=True), *gets]).reads
+    # Every drop writes the dataset's record, so a batch without a tombstone was dropped no later than that.
+    last_drop = record[0].modified if record else inf
     created = {entry.key: entry.created for entries in found for entry in entries}
     return any(
         catalog.dataset_of(folder) == dataset
         and keys.manifest(folder) not in created
-        and (created.get(keys.discarded(folder), 0) > pinned or keys.copies(folder, _TRIPWIRE) in created)
+        and (
+            created.get(keys.discarded(folder), last_drop) > pinned
+            or keys.copies(folder, _TRIPWIRE) in created
+        )
         for folder, entry in _by_name(keys.KNOWN, known).items()
         if entry.value and entry.modified <= pinned
     )
