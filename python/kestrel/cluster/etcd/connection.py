@@ -23,7 +23,8 @@ OUTSIDE_REQUEST_BYTES_MAX = 3 << 19
 #: How long an address has to say which member it leads to.
 _FIND_SECONDS = 5.0
 #: How long a start waits for the user's own etcd, before it goes on without having counted the members.
-_START_SECONDS = 2.0
+#: It outlasts an election that has to be repeated.
+_START_SECONDS = 6.0
 
 
 def connect(config: Config, patience: float = PATIENCE_SECONDS, fence: Fence | None = None) -> Etcd:

@@ -110,6 +110,9 @@ def _wait_until_ready(config: Config, registries: dict[str, ProcessRegistry], no
             problem = _NO_QUORUM
         if not problem:
             return
+        # An etcd that had no leader yet passed this check, and the supervisors have since failed it.
+        if not any(registry.find("supervisor") for registry in registries.values()):
+            require_second_member(config)
         for name in nodes:
             _raise_if_failed(registries[config.nodes[name].host], name)
         if time.monotonic() > deadline:
