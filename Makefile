@@ -15,10 +15,6 @@ PYTEST := scripts/on-cores others pytest $(PYTEST_OPTIONS)
 LOCAL_TESTS := tests/local tests/test_verify.py
 SEED_TESTS := tests/faults/test_seeds.py
 UPGRADE_TESTS := tests/cluster/etcd/test_etcd_versions.py
-# Runs pytest with its folders in memory, if 32 GiB are free there, and keeps them only if a test fails.
-# On a disk that other tests are filling, one fsync of etcd's can outlast a lease.
-MEMORY = $(shell test "$$(df --output=avail -BG /dev/shm | tr -dc 0-9)" -ge 32 && echo --tmpdir=/dev/shm)
-pytest_in_memory = folder=$$(mktemp -d $(MEMORY)) && PYTEST_DEBUG_TEMPROOT=$$folder $(PYTEST) $(1) && rm -rf $$folder
 # With `--jobs`, work that has no time limit takes what the other tests leave, on any core.
 SPARE_TIME := chrt --idle 0
 # Every source file is type-checked, but for those that are older than the check.
@@ -51,10 +47,10 @@ test-local: build test-tools $(BIN)/versitygw
 	$(PYTEST) --numprocesses $(LOCAL_WORKERS) $(LOCAL_TESTS)
 
 test-clusters: build test-tools $(BIN)/versitygw
-	$(call pytest_in_memory,--numprocesses $(CLUSTER_WORKERS) tests/cluster --ignore=$(UPGRADE_TESTS))
+	$(PYTEST) --numprocesses $(CLUSTER_WORKERS) tests/cluster --ignore=$(UPGRADE_TESTS)
 
 test-upgrades: build $(ETCDS)
-	$(call pytest_in_memory,$(UPGRADE_TESTS))
+	$(PYTEST) $(UPGRADE_TESTS)
 
 test-seeds: build test-tools
 	scripts/on-cores seeds pytest $(PYTEST_OPTIONS) --numprocesses $(SEED_WORKERS) $(SEED_TESTS)
