@@ -21,6 +21,8 @@ from pathlib import Path
 
 import boto3
 
+from tests.ports import free_port
+
 BIN = Path(sys.executable).parent
 BUCKET = "lake"
 #: Only a hang takes this long, even on two slow cores.
@@ -41,11 +43,6 @@ def wait_for(what: str, probe: Callable[[], object]):
         assert time.monotonic() < deadline, f"gave up waiting for {what}"
         time.sleep(0.02)
     return found
-
-
-def free_port() -> int:
-    with socket.create_server(("127.0.0.1", 0)) as server:
-        return server.getsockname()[1]
 
 
 def is_listening(address: str, port: int) -> bool:

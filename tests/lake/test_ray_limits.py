@@ -16,8 +16,10 @@ from kestrel import errors
 from kestrel.core.system import thread_times
 from kestrel.ray.stalls import is_starved
 
+from tests.ports import free_port
+
 from .faults import require_nothing_held
-from .sandbox import Sandbox, can_isolate, descendants, finish, free_port, send, wait_for
+from .sandbox import Sandbox, can_isolate, descendants, finish, send, wait_for
 
 ON_RAY = ("--ray", "auto", "--workers", 1, "--regions", 4, "--scores", "--quiet")
 

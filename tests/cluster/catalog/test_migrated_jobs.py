@@ -21,9 +21,9 @@ from tests.cluster.etcd.test_one_damaged_member import (
     overwrite_file,
     put_without_checksum,
 )
-from tests.cluster.host.test_machines import free_port
 from tests.cluster.repair.test_collection import drop_as_an_earlier_release, migrate_again, unsealing
 from tests.cluster.restore.test_own_etcd_restore import OwnEtcd, start
+from tests.ports import free_port
 
 
 @pytest.fixture(scope="module")

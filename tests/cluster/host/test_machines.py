@@ -2,7 +2,6 @@
 
 import os
 import signal
-import socket
 import subprocess
 import sys
 import tempfile
@@ -10,6 +9,8 @@ import tempfile
 import numpy as np
 import pytest
 from kestrel.cluster.processes import ProcessRegistry
+
+from tests.ports import free_port
 
 
 def assert_a_job_commits(cluster, tmp_path):
@@ -39,11 +40,6 @@ def test_a_node_brings_its_host_up_and_takes_it_down(start_machines):
     cluster.children[0].terminate()
     assert cluster.children[0].wait(timeout=120) == 0
     assert not list(ProcessRegistry(cluster.config, "host0").running())
-
-
-def free_port():
-    with socket.create_server(("127.0.0.1", 0)) as probe:
-        return probe.getsockname()[1]
 
 
 @pytest.fixture

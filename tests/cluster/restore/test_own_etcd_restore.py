@@ -10,9 +10,9 @@ from kestrel.cluster.catalog import format, keys
 from kestrel.cluster.etcd import Delete
 
 from tests.cluster.conftest import Rig
-from tests.cluster.host.test_machines import free_port
 from tests.cluster.repair.test_collection import unsealing
 from tests.cluster.restore.test_across_a_restore import REFUSED, TRY_AGAIN, run
+from tests.ports import free_port
 
 
 class OwnEtcd:
