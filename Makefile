@@ -67,8 +67,9 @@ ray-faults: build test-tools $(BIN)/versitygw  ## The promise check of `knn --ra
 planted-bugs: build test-tools  ## Show that the promise check catches the bugs planted in a scratch copy
 	python -m tests.faults plant
 
+# In a session of their own, as pytest's workers are, or the clusters' sessions would starve them.
 recipes: build .venv-peers/installed  ## The recipes for other libraries, against those libraries
-	PYTHONPATH=python scripts/on-cores others .venv-peers/bin/pytest --noconftest tests/recipes
+	PYTHONPATH=python setsid --wait scripts/on-cores others .venv-peers/bin/pytest --noconftest tests/recipes
 
 peers: build .venv-peers/installed  ## Wall time beside Faiss, SciPy and pykdtree
 	PYTHONPATH=python .venv-peers/bin/python bench/peers.py

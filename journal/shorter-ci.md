@@ -47,3 +47,19 @@ One trial failed because an S3 server could not listen. Tests asked the system f
 - **That the first touch of a fresh machine's memory caused the collapse.** Eight processes touched 3 GB a second with no time stolen. Stolen time came back twice, always with hundreds of runnable threads. We did not find its cause.
 - **That `nice` or an idle policy would protect the clusters.** Between sessions they count for nothing.
 - **That the command's imports were slow.** `status` takes 0.35 s, spread over a hundred modules.
+
+## The result
+
+`.ci/run` passed in **958 s** from a fresh clone of `3167614`, on 32 Xeon cores. System packages were installed already, and the caches of Cargo's and Go's downloads and of Go's builds were warm, so a bare machine takes longer.
+
+| | Tests | Ended after, s |
+|---|---|---|
+| Installing and building | | 108 |
+| Lakes, Ray and the stores | 578 | 572 |
+| Recipes | 4 | 627 |
+| In one process | 1,416 | 824 |
+| Clusters | 700, and 3 of etcd's upgrades | 883 |
+| Rust | | 904 |
+| Fault seeds | 12 | 958 |
+
+The recipes were the last thing to share `make`'s session, and took 518 s, so they now have one too. The machine is full from the third minute on: each 32 core-minutes of new tests adds a minute.
