@@ -3,13 +3,8 @@
 **The problem.** Two thirds of the full load's work is `match`. Both regions of a border test every pair of two sent points, and one of them throws it away by its rank.
 [exchange-proof](exchange-proof.md) shows that one side may skip them. The full load has no room under its limit, so the change had to save time without raising replication.
 
-**The outcome. Nothing here is in the product.** Ranks by side take 14 to 17% off `match`, but add 0.02 to 0.03 to replication. Keeping the ranks by depth adds no byte, and gains nothing on `ledger`.
-
-| Patch | Holds | Apply it after |
-|---|---|---|
-| [mask](shallow-pairs-mask.patch) | `Index::join_omitting`, and its tests against brute force | |
-| [sides](shallow-pairs-sides.patch) | Ranks by side, with their proof in `rule.rs`, and random sides in `any_rule.rs` | mask |
-| [depth](shallow-pairs-depth.patch) | Ranks by depth, where the deeper sketches omit the shallower half of the sent points | mask |
+**The outcome.** Ranks by side take 14 to 17% off `match`, and are in the product. They add 0.02 to 0.03 to replication, which other changes must win back.
+Keeping the ranks by depth adds no byte, and gains nothing on `ledger`. [That patch](shallow-pairs-depth.patch) has the deeper sketches omit the shallower half of the sent points. It needs `Index::join_omitting`, and the exchange as it was before sides.
 
 ## The figures
 
@@ -70,7 +65,6 @@ In 32 regions a border is smaller than in 12, which may be why the whole job the
 
 ## What is left
 
-- Take sides once replication has 0.03 to spare. Either patch changes what `match` writes, so `TASK_FORMAT` must rise with it. Neither raises it.
 - `balance` does not yet use the side to move load, and its model does not know the thin side's saving.
 - Two fronts for each plane, one of them masked, would let ranks by depth omit points without splitting a block. It was not tried.
 

@@ -9,7 +9,7 @@ use crate::layout::{Arranged, GROUP, Matrix, arrange};
 use crate::patch::{Patch, REPEATED};
 use crate::query::{Batch, Join, Partners, Progress, Search, Wanted, batch_rows};
 use crate::simd::{LANES, Simd, prefetch_row, vectorised, with_simd};
-use crate::{Ball, Kernel, Lists, Matches, Points};
+use crate::{Ball, Kernel, Lists, Matches, Omission, Points};
 
 /// Polled between one patch and the next; once it returns true the work is given up.
 pub type Cancelled<'a> = &'a (dyn Fn() -> bool + Sync);
@@ -211,10 +211,24 @@ impl Index {
         matches_max: usize,
         cancelled: Cancelled,
     ) -> Option<Matches> {
+        self.join_omitting(queries, balls, radii, &[], matches_max, cancelled)
+    }
+
+    /// As [`Index::join`], but some runs of queries each omit some points, which then do not count towards
+    /// `matches_max` either. The runs must ascend. Each is searched by itself, so a short one costs more than it saves.
+    pub fn join_omitting(
+        &self,
+        queries: &[f32],
+        balls: &[Ball],
+        radii: &[f32],
+        omissions: &[Omission],
+        matches_max: usize,
+        cancelled: Cancelled,
+    ) -> Option<Matches> {
         assert_eq!((queries.len(), radii.len()), (balls.len() * self.points.dim, self.points.len()));
         let (queries, partners) = (Matrix { dim: self.points.dim, coords: queries }, Partners::default());
         let join = Join::new(self.search(&partners, cancelled), queries, balls, radii, matches_max);
-        with_simd!(self.kernel, simd => join.run(simd))
+        with_simd!(self.kernel, simd => join.run(simd, omissions))
     }
 
     /// Appends to `out` the contract's squared distance from `vector` to each of the given positions.

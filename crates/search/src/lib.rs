@@ -29,7 +29,7 @@ pub mod simd;
 pub use float64::{Float64Index, Float64Points};
 pub use index::{Cancelled, Index};
 pub use lists::Lists;
-pub use matches::{Ball, Matches};
+pub use matches::{Ball, Matches, Omission};
 pub use points::{Points, ROUND_UP, squared_distance};
 pub use query::thread_bytes;
 pub use simd::Kernel;

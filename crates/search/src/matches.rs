@@ -35,10 +35,19 @@ impl Ball {
     }
 }
 
+/// Some queries of a join, and points that match none of them, however near they lie.
+#[derive(Clone, Debug)]
+pub struct Omission<'a> {
+    /// The numbers of the queries.
+    pub queries: Range<usize>,
+    /// The points' positions, ascending. A repeated vector is omitted by its first copy.
+    pub positions: &'a [u32],
+}
+
 /// The points that match each query of a join.
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct Matches {
-    /// As the threads wrote them, which saves a copy. All but the last have the same number of queries.
+    /// As the threads wrote them, which saves a copy.
     pub(crate) batches: Vec<BatchMatches>,
 }
 
@@ -47,9 +56,9 @@ impl Matches {
     /// `matches_max`.
     #[inline]
     pub fn row(&self, query: usize) -> Option<(&[u32], &[f64])> {
-        let size = self.batches[0].rows.len();
-        let BatchMatches { rows, positions, squared } = &self.batches[query / size];
-        let range = rows[query % size].clone()?;
+        let batch = self.batches.partition_point(|batch| batch.first <= query) - 1;
+        let BatchMatches { first, rows, positions, squared } = &self.batches[batch];
+        let range = rows[query - first].clone()?;
         Some((&positions[range.clone()], &squared[range]))
     }
 }
@@ -57,6 +66,8 @@ impl Matches {
 /// The matches of consecutive queries.
 #[derive(Clone, Debug, Default, PartialEq)]
 pub(crate) struct BatchMatches {
+    /// The number of the first query.
+    first: usize,
     /// Each query's part of the other two, or `None` if it overflowed.
     rows: Vec<Option<Range<usize>>>,
     positions: Vec<u32>,
@@ -64,6 +75,11 @@ pub(crate) struct BatchMatches {
 }
 
 impl BatchMatches {
+    /// No rows yet, of the queries from `first` on.
+    pub fn starting_at(first: usize) -> Self {
+        Self { first, ..Self::default() }
+    }
+
     /// Appends the row of the next query.
     pub fn push(&mut self, row: Option<&[(u32, f64)]>) {
         let start = self.positions.len();

@@ -4,7 +4,7 @@ mod shapes;
 
 use std::sync::atomic::{AtomicUsize, Ordering};
 
-use kestrel_search::{Ball, Index, Kernel, Lists, Points, ROUND_UP, squared_distance};
+use kestrel_search::{Ball, Index, Kernel, Lists, Omission, Points, ROUND_UP, squared_distance};
 use proptest::prelude::*;
 use rayon::prelude::*;
 use shapes::{Random, SHAPES, Shape};
@@ -130,6 +130,34 @@ fn check_join(shape: Shape, rows: usize, dim: usize, k: usize, seed: u64) {
             let mut measured = Vec::new();
             index.squared_distances(&queries[query * dim..][..dim], positions, &mut measured);
             assert_eq!(&measured, squared);
+        }
+    }
+
+    // Two runs of the queries omit points: those beyond a plane, which empties whole leaves; and some at random.
+    let edge = points.coords.get(random.below(rows.max(1)) * dim).copied().unwrap_or(0.0);
+    let beyond = Vec::from_iter((0..rows as u32).filter(|&row| points.vector(row as usize)[0] >= edge));
+    let scattered = Vec::from_iter((0..rows as u32).filter(|_| random.below(3) > 0));
+    let omissions = [
+        Omission { queries: 10..balls.len() / 2, positions: &beyond },
+        Omission { queries: balls.len() / 2..balls.len() - 10, positions: &scattered },
+    ];
+    for (kernel, index) in &indexes {
+        let matches =
+            index.join_omitting(&queries, &balls, &radii, &omissions, matches_max, &|| false).unwrap();
+        for (query, (positions, _)) in expected.iter().enumerate() {
+            let omitted = omissions
+                .iter()
+                .find(|run| run.queries.contains(&query))
+                .map_or(&[][..], |run| run.positions);
+            let kept =
+                Vec::from_iter(positions.iter().copied().filter(|row| omitted.binary_search(row).is_err()));
+            let expected = (kept.len() <= matches_max).then_some(&kept[..]);
+            assert_eq!(
+                matches.row(query).map(|row| row.0),
+                expected,
+                "{:?} of {shape:?} on {kernel:?}",
+                balls[query]
+            );
         }
     }
 }
@@ -303,7 +331,13 @@ fn planes_keep_a_point_exactly_on_the_limit() {
                 },
             };
             let (queries, expected) = (query.repeat(70), (&[nearest as u32][..], &[squared(nearest)][..]));
+            // With its cluster omitted, the point alone makes its leaf's front.
+            let others = Vec::from_iter((0..points.len() as u32).filter(|&row| row != nearest as u32));
+            let omissions = [Omission { queries: 0..70, positions: &others }];
             for (kernel, index) in &indexes {
+                let alone =
+                    index.join_omitting(&queries, &[ball; 70], &radii, &omissions, 9, &|| false).unwrap();
+                assert!((0..70).all(|row| alone.row(row) == Some(expected)), "{kernel:?}");
                 let matches = index.join(&queries, &[ball; 70], &radii, 9, &|| false).unwrap();
                 let lists = index.neighbours_of(&queries, &[squared(nearest); 70], 3, &|| false).unwrap();
                 for row in 0..70 {

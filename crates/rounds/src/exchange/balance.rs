@@ -18,8 +18,8 @@ use kestrel_task::messages::{
 use kestrel_task::{Pace, Result, Revision, TaskOutput};
 use rayon::prelude::*;
 
-use super::profile::{leads, offers};
-use super::rule::{Border, Rule};
+use super::profile::{leads, offers, usual_rule};
+use super::rule::Rule;
 use super::support::read_support;
 use super::tuning;
 use crate::Context;
@@ -42,8 +42,7 @@ pub fn price(context: Context) -> Result<TaskOutput> {
         ..Prices::default()
     };
 
-    let decode =
-        |probes| read_support(spec.dim, probes, &Border::default()).ok_or_else(|| PROFILES.malformed());
+    let decode = |probes| read_support(spec.dim, probes, Rule::default()).ok_or_else(|| PROFILES.malformed());
     let probes: Vec<_> =
         profiles.iter().map(|(_, profile)| decode(&profile.probes)).collect::<Result<_>>()?;
     let balls = probes.iter().flat_map(|probes| probes.coords.chunks_exact(spec.dim).zip(&probes.points));
@@ -114,10 +113,10 @@ pub fn balance(context: Context) -> Result<TaskOutput> {
     let mut rules = vec![Rules { borders: Vec::new(), parts: vec![0..0; regions] }; regions];
     let mut inboxes = vec![Vec::new(); regions];
     for choice in &choices {
-        let ([first, second], rule) = (choice.regions, Rule::from(choice.offer().rule));
+        let ([first, second], rule) = (choice.regions, usual_rule(choice.offer()));
         if rule.has_support() {
-            rules[first].borders.push((second as u32, rule.into()));
-            rules[second].borders.push((first as u32, rule.reversed().into()));
+            rules[first].borders.push((second as u32, rule.lengths(), rule.is_thin));
+            rules[second].borders.push((first as u32, rule.reversed().lengths(), rule.reversed().is_thin));
         }
         let seconds = choice.seconds(choice.offer());
         inboxes[first].push((second, seconds[0]));

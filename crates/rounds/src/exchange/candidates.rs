@@ -8,14 +8,14 @@ use std::ops::Range;
 use std::sync::{Arc, Mutex};
 
 use kestrel_codec::{Grid, read_sorted};
-use kestrel_search::{Ball, Index, Matches, Points, ROUND_UP};
+use kestrel_search::{Ball, Index, Matches, Omission, Points, ROUND_UP};
 use kestrel_task::Result;
 use kestrel_task::messages::{FINAL_RADII, HOME_RADII, RANKS, RemotePoint, lane_key};
 use rayon::prelude::*;
 
 use super::crowds::{ExactPair, Tally, keep_nearest};
 use super::incoming::Incoming;
-use super::rule::{NOT_SENT, Rule};
+use super::rule::Rule;
 use super::tuning;
 use crate::radius::{FINAL, length};
 use crate::ragged::Ragged;
@@ -150,8 +150,8 @@ pub struct Receiver<'a> {
     /// The codes once they have shrunk, if they have.
     final_radii: Option<Vec<u32>>,
     pass: Pass,
-    /// Tables with a rank for each position, all [`NOT_SENT`], for threads to borrow.
-    rank_tables: Mutex<Vec<Vec<u8>>>,
+    /// Tables with a flag for each position, all false, for threads to borrow.
+    rank_tables: Mutex<Vec<Vec<bool>>>,
 }
 
 /// What the searches found for some remote points, in order: positions, and squared distances.
@@ -202,7 +202,7 @@ impl<'a> Receiver<'a> {
             points: 0..0,
             searches: 0,
             tally: Tally::default(),
-            sent: None,
+            outranking: None,
         };
         let mut found = Vec::from_iter(blocks.iter().map(empty).zip(collectors));
         loop {
@@ -215,17 +215,23 @@ impl<'a> Receiver<'a> {
             let mut left = searches_max * threads;
             let share = left.div_ceil(unfinished).max(searches_max / 4);
             found.iter_mut().for_each(|(slice, _)| left -= slice.advance(share.min(left)));
+            found.par_iter_mut().try_for_each(|(slice, _)| {
+                if self.may_omit(slice.block) && slice.searches > 0 && slice.outranking.is_none() {
+                    slice.outranking = Some(self.outranking(slice.block)?);
+                }
+                Result::Ok(())
+            })?;
             let searched = self.search(&Vec::from_iter(found.iter().map(|(slice, _)| slice)))?;
             found.par_iter_mut().zip(searched).try_for_each(|((slice, out), searched)| {
                 let needs_ranks = (0..searched.extents.len()).any(|at| !searched.matches.row(at).is_empty());
-                let (block, mut sent) = (slice.block, slice.sent.take());
-                if needs_ranks && sent.is_none() {
-                    sent = Some(self.sent_to(block)?);
+                let (block, mut outranking) = (slice.block, slice.outranking.take());
+                if needs_ranks && outranking.is_none() {
+                    outranking = Some(self.outranking(block)?);
                 }
-                self.with_ranks(sent.as_deref().filter(|_| needs_ranks).unwrap_or_default(), |ranks| {
+                self.with_ranks(outranking.as_deref().filter(|_| needs_ranks).unwrap_or_default(), |ranks| {
                     self.filter(slice, &searched, ranks, |finding| out.add(self, block, finding));
                 });
-                slice.sent = sent.filter(|_| !slice.is_last());
+                slice.outranking = outranking.filter(|_| !slice.is_last());
                 Result::Ok(())
             })?;
         }
@@ -253,7 +259,7 @@ impl<'a> Receiver<'a> {
         while !hubs.is_empty() {
             batches.push(hubs.split_off(if hubs.len() > FIRST_HUBS { hubs.len() / 2 } else { 0 }));
         }
-        let sent = self.sent_to(block)?;
+        let outranking = self.outranking(block)?;
         while let Some(batch) = batches.pop() {
             let queries =
                 Vec::from_iter(batch.iter().flat_map(|&hub| &coords[hub as usize * dim..][..dim]).copied());
@@ -262,7 +268,7 @@ impl<'a> Receiver<'a> {
             let share = matches_max / batch.len();
             let joined = context.search(|stop| self.index.join(&queries, &balls, &lengths, share, stop))?;
             let (mut overflowed, before) = (Vec::new(), nearest.len());
-            self.with_ranks(&sent, |ranks| {
+            self.with_ranks(&outranking, |ranks| {
                 for (row, &hub) in batch.iter().enumerate() {
                     overflowed.extend(joined.row(row).is_none().then_some(hub));
                     let ours = pairs(joined.row(row).unwrap_or_default())
@@ -285,52 +291,80 @@ impl<'a> Receiver<'a> {
         Ok(nearest)
     }
 
-    /// The positions that were sent to the block's region, with their ranks. There are none where the border has no support.
-    fn sent_to(&self, block: &Block) -> Result<Vec<(u32, u8)>> {
+    /// The positions whose points outrank the block's short ones. There are none where the border has no support.
+    fn outranking(&self, block: &Block) -> Result<Vec<u32>> {
         let Segment { context, layout, lane, .. } = self.segment;
-        if !block.rule.has_support() {
+        // A segment without points wrote no ranks.
+        if !block.rule.has_support() || self.points().is_empty() {
             return Ok(Vec::new());
         }
-        let sent = RANKS.read_one(context.files, lane_key(lane, block.sender / layout.segments))?;
-        let (sent, mut positions) = (sent.ok_or_else(|| RANKS.malformed())?, Vec::new());
-        read_sorted(&sent.positions, &mut positions).ok_or_else(|| RANKS.malformed())?;
-        Ok(positions.into_iter().map(|position| position as u32).zip(sent.ranks).collect())
+        let ranks = RANKS.read_one(context.files, lane_key(lane, block.sender / layout.segments))?;
+        let mut positions = Vec::new();
+        ranks.and_then(|ranks| read_sorted(&ranks.0, &mut positions)).ok_or_else(|| RANKS.malformed())?;
+        Ok(positions.iter().map(|&position| position as u32).collect())
     }
 
-    /// Lends `read` a table of the rank with which each position was `sent`. If none was, it is empty.
-    fn with_ranks(&self, sent: &[(u32, u8)], read: impl FnOnce(&[u8])) {
-        if sent.is_empty() {
+    /// Lends `read` a table of whether each position is among the `outranking`. If none is, it is empty.
+    fn with_ranks(&self, outranking: &[u32], read: impl FnOnce(&[bool])) {
+        if outranking.is_empty() {
             return read(&[]);
         }
         let spare = self.rank_tables.lock().expect("only pushed to and popped").pop();
-        let mut ranks = spare.unwrap_or_else(|| vec![NOT_SENT; self.home_radii.len()]);
-        sent.iter().for_each(|&(position, rank)| ranks[position as usize] = rank);
+        let mut ranks = spare.unwrap_or_else(|| vec![false; self.home_radii.len()]);
+        outranking.iter().for_each(|&position| ranks[position as usize] = true);
         read(&ranks);
-        sent.iter().for_each(|&(position, _)| ranks[position as usize] = NOT_SENT);
+        outranking.iter().for_each(|&position| ranks[position as usize] = false);
         self.rank_tables.lock().expect("only pushed to and popped").push(ranks);
+    }
+
+    /// Whether this is the thin side of the block's border, in the pass that searches for all of the block.
+    fn may_omit(&self, block: &Block) -> bool {
+        block.rule.is_thin && matches!(self.pass, Pass::Coarse | Pass::Direct)
+    }
+
+    /// The positions that the search for a slice's short points omits, if they are enough to repay a search apart.
+    ///
+    /// An omitted point does not count towards the cap on candidates, so this choice shows in a task's bytes. It must not
+    /// depend on the slice or on how many points the block has, since a redone `match` has only the survivors.
+    fn omitted<'s>(&self, slice: &'s Slice) -> Option<&'s [u32]> {
+        let are_many =
+            |positions: &&[u32]| positions.len() * tuning::POINTS_PER_OMITTED_MAX >= self.lengths.len();
+        slice.outranking.as_deref().filter(|_| self.may_omit(slice.block)).filter(are_many)
     }
 
     /// Searches the index for all the points that have no stored candidates. They go together, since a search is
     /// faster for each query the more of them lie near each other.
     fn search(&self, slices: &[&Slice]) -> Result<Vec<Searched>> {
         let (context, index, k) = (self.segment.context, &*self.index, self.k());
-        let (dim, mut spans) = (context.spec.dim, Vec::new());
-        let count = slices.iter().map(|slice| slice.searches).sum::<usize>();
+        let (dim, count) = (context.spec.dim, slices.iter().map(|slice| slice.searches).sum::<usize>());
         let (mut queries, mut balls) = (Vec::with_capacity(count * dim), Vec::with_capacity(count));
-        for slice in slices {
-            let (start, incoming) = (balls.len(), &slice.block.incoming);
-            for at in slice.points.clone().filter(|&at| slice.stored(at).is_none()) {
-                queries.extend_from_slice(&incoming.coords[at * dim..][..dim]);
-                balls.push(ball(&incoming.points[at], slice.block.rule, dim));
+        // The searches that omit nothing come first, all together. Each slice notes the row of each of its own.
+        let (mut rows, mut omissions) =
+            (Vec::from_iter(slices.iter().map(|slice| vec![0; slice.searches])), Vec::new());
+        for omits in [false, true] {
+            for (slice, rows) in slices.iter().zip(&mut rows) {
+                let (start, incoming, omitted) = (balls.len(), &slice.block.incoming, self.omitted(slice));
+                for (at, row) in slice.points.clone().filter(|&at| slice.stored(at).is_none()).zip(rows) {
+                    if omits == (omitted.is_some() && !incoming.points[at].is_long) {
+                        *row = balls.len();
+                        queries.extend_from_slice(&incoming.coords[at * dim..][..dim]);
+                        balls.push(ball(&incoming.points[at], slice.block.rule, dim));
+                    }
+                }
+                omissions.extend(
+                    omitted
+                        .filter(|_| omits)
+                        .map(|positions| Omission { queries: start..balls.len(), positions }),
+                );
             }
-            spans.push(start..balls.len());
         }
-        let join = |queries: &[f32], balls: &[Ball]| match balls {
+        let join = |queries: &[f32], balls: &[Ball], omissions: &[Omission]| match balls {
             [] => Ok(Matches::default()),
-            _ => context
-                .search(|stop| index.join(queries, balls, &self.lengths, tuning::candidates_max(k), stop)),
+            _ => context.search(|stop| {
+                index.join_omitting(queries, balls, &self.lengths, omissions, tuning::candidates_max(k), stop)
+            }),
         };
-        let joined = join(&queries, &balls)?;
+        let joined = join(&queries, &balls, &omissions)?;
 
         // Where there were too many, the two directions are searched apart, since only the nearest k matter forwards.
         let overflowed = Vec::from_iter(
@@ -341,11 +375,11 @@ impl<'a> Receiver<'a> {
         let limits = Vec::from_iter(overflowed.iter().map(reach).map(|reach| reach * reach));
         let nearest = context.search(|stop| index.neighbours_of(&queries, &limits, k, stop))?;
         let reverse = Vec::from_iter(overflowed.iter().map(|&at| Ball { radius: -1.0, ..balls[at] }));
-        let reverse = join(&queries, &reverse)?;
+        let reverse = join(&queries, &reverse, &[])?;
 
-        let collect = |span: Range<usize>| {
+        let collect = |rows: Vec<usize>| {
             let mut searched = Searched::default();
-            for at in span {
+            for at in rows {
                 let Ok(at) = overflowed.binary_search(&at) else {
                     searched.extents.push(if joined.row(at).is_some() {
                         Extent::All
@@ -369,11 +403,11 @@ impl<'a> Receiver<'a> {
             }
             searched
         };
-        Ok(spans.into_par_iter().map(collect).collect())
+        Ok(rows.into_par_iter().map(collect).collect())
     }
 
     /// Tests each point's candidates, stored or just found, against what is now known of it.
-    fn filter(&self, slice: &mut Slice, searched: &Searched, ranks: &[u8], mut each: impl FnMut(Finding)) {
+    fn filter(&self, slice: &mut Slice, searched: &Searched, ranks: &[bool], mut each: impl FnMut(Finding)) {
         let (Block { rule, incoming, .. }, dim) = (slice.block, self.segment.context.spec.dim);
         let (mut candidates, mut squared, mut searches, radii) = (Vec::new(), Vec::new(), 0.., self.radii());
         for at in slice.points.clone() {
@@ -427,8 +461,8 @@ struct Slice<'a> {
     searches: usize,
     /// The candidates of all the block's points so far.
     tally: Tally,
-    /// See [`Receiver::sent_to`]. It is read once, when it is first needed, however many slices the block takes.
-    sent: Option<Vec<(u32, u8)>>,
+    /// See [`Receiver::outranking`]. It is read once, when it is first needed, however many slices the block takes.
+    outranking: Option<Vec<u32>>,
 }
 
 impl Slice<'_> {
@@ -454,8 +488,8 @@ impl Slice<'_> {
 
 /// Whether this region answers for the pair of a remote point and a local one. See [`super::rule`].
 #[inline]
-fn is_ours(point: RemotePoint, position: u32, ranks: &[u8]) -> bool {
-    point.rank <= *ranks.get(position as usize).unwrap_or(&NOT_SENT)
+fn is_ours(point: RemotePoint, position: u32, outranking: &[bool]) -> bool {
+    point.is_long | !outranking.get(position as usize).unwrap_or(&false)
 }
 
 #[inline]
@@ -495,7 +529,7 @@ mod tests {
                 is_reverse: true,
                 crowd: 0,
             }];
-            let point = RemotePoint { grid: Some(-9), error: 1, radius: 1, rank: 141, is_wanted: true };
+            let point = RemotePoint { grid: Some(-9), error: 1, radius: 1, is_long: false, is_wanted: true };
             Finding { at: 0, point, error: 0.003, candidates, extent }.has_nearest()
         };
         let nearest = Extent::Nearest { horizon: 0.42 * 0.42 };

@@ -11,7 +11,7 @@ use kestrel_task::messages::{OWN_PROFILES, Offer, PROFILES, Profile, RegionSampl
 use kestrel_task::{Exchange, Result};
 use rayon::prelude::*;
 
-use super::rule::{Border, Rule};
+use super::rule::Rule;
 use super::support::{Crossing, write_runs};
 use super::tuning;
 use crate::Context;
@@ -83,13 +83,7 @@ pub fn send_profiles(context: Context, plan: &Plan, sample: &RegionSample, with_
             remote_queries.iter().filter(|_| with_probes).filter(is_shallow).step_by(tuning::PROBE_STRIDE);
         let probes =
             probes.map(|remote| Crossing { position: remote.row, radius: code_above(reach(remote)) });
-        let (probes, _) = write_runs(
-            Exchange::Sketch,
-            &points,
-            &Vec::from_iter(probes),
-            &Border::default(),
-            &mut Vec::new(),
-        );
+        let (probes, _) = write_runs(Exchange::Sketch, &points, &Vec::from_iter(probes), Rule::default());
         let points = remote_queries.iter().step_by(step.max(1)).map(point).collect();
         (region, Profile { radius_max, weight: (sample.stride * step) as f32, points, probes })
     };
@@ -119,14 +113,19 @@ pub fn agree(context: Context) -> Result<Rules> {
     let rule = |(region, other): (u32, Profile)| {
         let rule =
             OWN_PROFILES.read_one(context.files, region)?.map(|own| match leads(context.index, region) {
-                true => Rule::from(offers(&own, &other)[0].rule),
-                false => Rule::from(offers(&other, &own)[0].rule).reversed(),
+                true => usual_rule(&offers(&own, &other)[0]),
+                false => usual_rule(&offers(&other, &own)[0]).reversed(),
             });
-        Ok(rule.filter(|rule| rule.has_support()).map(|rule| (region, rule.into())))
+        Ok(rule.filter(|rule| rule.has_support()).map(|rule| (region, rule.lengths(), rule.is_thin)))
     };
     let rules: Vec<_> =
         PROFILES.read(context.files, context.index)?.into_par_iter().map(rule).collect::<Result<_>>()?;
     Ok(Rules { borders: rules.into_iter().flatten().collect(), parts: Vec::new() })
+}
+
+/// An offer's rule, whose thin side is the one that sends more.
+pub fn usual_rule(offer: &Offer) -> Rule {
+    Rule::new(offer.rule, offer.sketches[0] > offer.sketches[1])
 }
 
 /// The rules, as the region of `own` sees them, that are the cheapest at some price for the one way against the
@@ -139,10 +138,10 @@ pub fn offers(own: &Profile, other: &Profile) -> Vec<Offer> {
         let depths = (0..=10).flat_map(move |own| (0..=10).map(move |other| [depth(own), depth(other)]));
         // Where no plane parts the two, one region can still send all, and the other nothing.
         let one_way = [[f64::MAX, 0.0], [0.0, f64::MAX]];
-        depths.chain(one_way).map(move |[own, other]| Rule::from([radius, own, other]))
+        depths.chain(one_way).map(move |[own, other]| Rule::new([radius, own, other], false))
     });
     let offer = |rule: Rule| Offer {
-        rule: rule.into(),
+        rule: rule.lengths(),
         sketches: [own_costs.sent(rule) as f32, other_costs.sent(rule.reversed()) as f32],
     };
     let all = Vec::from_iter(std::iter::once(Rule::default()).chain(rules).map(offer));
@@ -179,7 +178,7 @@ impl Costs {
     /// About how many points [`Rule::bound_max`] would send.
     fn sent(&self, rule: Rule) -> f64 {
         let [radius_max, own, other] =
-            <[f64; 3]>::from(rule).map(|length| (length * self.scale).round().min(1000.0) as i16);
+            rule.lengths().map(|length| (length * self.scale).round().min(1000.0) as i16);
         let has_support = rule.has_support();
         let is_sent = |((&depth, &bound), &radius): ((&i16, &i16), &i16)| {
             let is_support = has_support & (depth <= own) & (bound <= radius_max);

@@ -4,7 +4,6 @@ use std::cmp::Reverse;
 use std::sync::Mutex;
 
 use kestrel_codec::{Grid, complete, read_flags, read_numbers, refine, write_flags, write_numbers};
-use kestrel_partition::Plan;
 use kestrel_task::messages::{
     ANSWERS, DETAILS, Details, ESTIMATES, Estimates, Ids, MATCHED, MEASURED, OWN_RULES, RECEIVED_IDS,
     REFINEMENTS, REVERSE_BOUNDS, REVERSE_MATCHES, Refinements, ReverseBounds, SENT_IDS, SUPPORT, SURVIVORS,
@@ -20,7 +19,7 @@ use super::candidates::{Block, Collector, Finding, Pass, Receiver};
 use super::crowds::{Crowds, Least, RoughPair, keep_roughly_nearest};
 use super::incoming::{Incoming, Shortlists};
 use super::levels::{Levels, distance_bounds};
-use super::rule::{Border, Rule};
+use super::rule::Rule;
 use super::support::read_support;
 use super::tuning;
 use crate::Context;
@@ -30,7 +29,7 @@ use crate::region::Segment;
 /// The `Match` stage: searches for coarse sketches.
 pub fn match_sketches(context: Context) -> Result<TaskOutput> {
     let (files, dim, (segment, _)) = (context.files, context.spec.dim, Segment::of_part(context)?);
-    let (mut messages, open_support) = (SUPPORT.read(files, context.index)?, open_support(segment)?);
+    let mut messages = SUPPORT.read(files, context.index)?;
     // When this task is redone and its survivors are safe, the other sketches are known to have no candidate.
     let mut earlier = Vec::new();
     for &(sender, _) in messages.iter().filter(|_| !files.wants(SURVIVORS.kind)) {
@@ -40,7 +39,7 @@ pub fn match_sketches(context: Context) -> Result<TaskOutput> {
         |sender| earlier.binary_search_by_key(&sender, |known| known.0).ok().map(|at| &earlier[at].1);
     messages.retain(|&(sender, _)| earlier.is_empty() || earlier_of(sender).is_some());
     let open = |sender, rule, message: &Support| {
-        let all = open_support(sender, rule, message)?;
+        let all = open_support(dim, rule, message)?;
         Ok(match earlier_of(sender) {
             Some(Survivors(flags)) => all.select(dim, &read_flags(flags, all.points.len())),
             None => all,
@@ -100,9 +99,8 @@ pub fn answer(context: Context) -> Result<TaskOutput> {
 /// The `Join` stage of a direct exchange: searches for whole points.
 pub fn join(context: Context) -> Result<TaskOutput> {
     let (segment, _) = Segment::of_part(context)?;
-    let open_support = open_support(segment)?;
-    let open = |sender, rule, message: &Support| {
-        let mut incoming = open_support(sender, rule, message)?;
+    let open = |_, rule, message: &Support| {
+        let mut incoming = open_support(context.spec.dim, rule, message)?;
         incoming.identify(&message.identities).map(|()| incoming).ok_or_else(|| SUPPORT.malformed())
     };
     answer_whole(segment, Pass::Direct, SUPPORT.read(context.files, context.index)?, open)
@@ -126,7 +124,7 @@ fn receive<M: Send + Sync, C: Collector, T: Send>(
     let Some((_, rules)) = OWN_RULES.read(context.files, 0)?.pop() else { return Ok(Vec::new()) };
     let open = |&(sender, ref message): &(u32, M)| {
         let place = rules.borders.binary_search_by_key(&(sender / layout.segments), |rule| rule.0);
-        let rule = place.map_or(Rule::default(), |at| rules.borders[at].1.into());
+        let rule = place.map_or(Rule::default(), |at| Rule::new(rules.borders[at].1, rules.borders[at].2));
         Ok(Block { sender, rule, incoming: open(sender, rule, message)? })
     };
     let only = (layout.segments == 1).then(|| Receiver::load(segment, pass)).transpose()?;
@@ -173,17 +171,9 @@ fn receive<M: Send + Sync, C: Collector, T: Send>(
     Ok(closed.into_iter().map(|(_, closed)| closed).collect())
 }
 
-/// Returns the way to open a message of the first pass.
-fn open_support(segment: Segment) -> Result<impl Fn(u32, Rule, &Support) -> Result<Incoming> + Sync> {
-    let Segment { context, layout, region: home, .. } = segment;
-    let separators = Plan::read(context.files)?.separators(home);
-    Ok(move |sender: u32, rule: Rule, message: &Support| {
-        let region = sender / layout.segments;
-        let separator =
-            if rule.has_support() { separators[region as usize].clone() } else { Default::default() };
-        let border = Border { rule, separator, is_first: home < region };
-        read_support(context.spec.dim, &message.runs, &border.reversed()).ok_or_else(|| SUPPORT.malformed())
-    })
+/// Opens a message of the first pass.
+fn open_support(dim: usize, rule: Rule, message: &Support) -> Result<Incoming> {
+    read_support(dim, &message.runs, rule).ok_or_else(|| SUPPORT.malformed())
 }
 
 /// Writes what each sender's points mean to each of the region's segments, for those segments' own tasks.

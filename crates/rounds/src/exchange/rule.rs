@@ -10,23 +10,32 @@
 //! `depth(x) + h_B > r(x)`. Depths add up to at most `d`, so `depth(y) < h_B`; and `bound(y) ≤ d ≤ ρ`. So `y` is sent as
 //! support, and A finds the pair by searching in reverse. Any three numbers are safe; good ones halve the traffic.
 //!
-//! If both were sent, only the one of lower *rank* goes on, keeping the other as a candidate. So the pair is found once, and
-//! only one end travels whole for it.
-//! A point whose radius is longer than `ρ` has rank zero, and always looks for its own neighbours. Two points of
-//! rank zero both go on, and each finds the other at most once, since no reverse search is made for so long a radius.
-
-use kestrel_partition::Separator;
+//! # Each pair is found once
+//!
+//! A point is *long* if it is sent with a radius longer than `ρ`. Any other that is sent is *short*. One region of a
+//! border is its *thin* side, and the other its *full* side. Points *rank* in this order: the long ones of both sides,
+//! the thin side's short ones, the full side's short ones, and those that were not sent. A receiver answers for the
+//! pair of a sent point and one of its own, unless its own ranks first. It searches in reverse only for its points
+//! whose radii are at most `ρ`. Now let `x` have the neighbour `y`. If `x` is sent at all, its radius goes with it.
+//!
+//! | `x` is | B finds `y` for it | A finds `y` for it, in reverse |
+//! |---|---|---|
+//! | long | Yes: nothing outranks `x`. | No: its radius is too long. |
+//! | short | Unless `y` outranks `x`. | If `y` was sent, and `x` does not outrank it. |
+//! | not sent | No. | Yes: `y` is sent, as shown above, and outranks `x`. |
+//!
+//! Only a point of the same side has the rank of a short `x`, so exactly one column holds in every row. The pair is
+//! found once, and only one end travels whole for it.
+//!
+//! Every point that the thin side sent outranks the full side's short ones. So its search for those may omit all that
+//! it sent, and the pairs of two shallow points, which both regions would otherwise test, are tested once.
+//!
+//! The two regions must see opposite sides: two thin ones would lose those pairs, and two full ones list them twice.
+//! So the side is part of the rule, which both take from one file of `balance`, or compute from the same two profiles.
 
 use crate::radius::length;
 
-/// The rank of a point that was not sent.
-pub const NOT_SENT: u8 = u8::MAX;
-/// Ranks tell apart depths that differ by this share of the support radius.
-const RANK_STEP: f64 = 1.0 / 32.0;
-/// The steps that stand for a depth of zero. Once a radius and `h` are taken off a depth, it is seldom positive.
-const RANK_OFFSET: f64 = 96.0;
-
-/// The three numbers, as one of the two regions sees them. The default sends every query, and no support.
+/// The three numbers and the side, as one of the two regions sees them. The default sends every query, and no support.
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
 pub struct Rule {
     /// `ρ`.
@@ -35,12 +44,24 @@ pub struct Rule {
     pub own_depth: f64,
     /// `h` on the other side.
     pub other_depth: f64,
+    /// Whether this is the thin side.
+    pub is_thin: bool,
 }
 
 impl Rule {
+    /// The rule with these [`Rule::lengths`].
+    pub fn new([support_radius, own_depth, other_depth]: [f64; 3], is_thin: bool) -> Self {
+        Self { support_radius, own_depth, other_depth, is_thin }
+    }
+
+    /// `ρ`, and `h` on this side and on the other.
+    pub fn lengths(self) -> [f64; 3] {
+        [self.support_radius, self.own_depth, self.other_depth]
+    }
+
     /// The same rule, as the other region sees it.
     pub fn reversed(self) -> Self {
-        Self { own_depth: self.other_depth, other_depth: self.own_depth, ..self }
+        Self { own_depth: self.other_depth, other_depth: self.own_depth, is_thin: !self.is_thin, ..self }
     }
 
     /// Whether any point is sent as support, and so whether depths matter.
@@ -60,56 +81,23 @@ impl Rule {
             (false, false) => None,
         }
     }
-}
 
-impl From<[f64; 3]> for Rule {
-    fn from([support_radius, own_depth, other_depth]: [f64; 3]) -> Self {
-        Self { support_radius, own_depth, other_depth }
-    }
-}
-
-impl From<Rule> for [f64; 3] {
-    fn from(rule: Rule) -> Self {
-        [rule.support_radius, rule.own_depth, rule.other_depth]
-    }
-}
-
-/// A border, as the region that sends across it sees it. The default has no rule, and so ranks no point.
-#[derive(Default)]
-pub struct Border {
-    /// What the two regions agreed.
-    pub rule: Rule,
-    /// The plane that depths are measured from.
-    pub separator: Separator,
-    /// Whether the sender has the lower number, which settles ties of rank.
-    pub is_first: bool,
-}
-
-impl Border {
-    /// The same border, as the other region sees it.
-    pub fn reversed(&self) -> Self {
-        Self { rule: self.rule.reversed(), separator: self.separator.reversed(), is_first: !self.is_first }
-    }
-
-    /// A sent point's rank, from what its receiver knows too. Points whose balls reach farthest across the border rank
-    /// first, since each of them stands for many pairs. Two points from opposite sides have equal ranks only if both are zero.
+    /// Whether a point that is sent with this code of a radius, by either side, is long.
     #[inline]
-    pub fn rank(&self, sketch: &[f32], radius: u32) -> u8 {
-        let (radius, rule) = (length(radius), self.rule);
-        if radius > rule.support_radius {
-            return 0;
-        }
-        let own_depth = rule.own_depth.min(rule.support_radius);
-        let depth = self.separator.depth(sketch) - own_depth - radius.max(rule.support_radius / 2.0);
-        // Every such rank lies strictly between zero and `NOT_SENT`.
-        let level =
-            ((depth / rule.support_radius / RANK_STEP + RANK_OFFSET) as u8).clamp(1, NOT_SENT / 2 - 1);
-        2 * level + u8::from(!self.is_first)
+    pub fn is_long(self, radius: u32) -> bool {
+        length(radius) > self.support_radius
+    }
+
+    /// Whether a point that this side sends with this code of a radius outranks the other side's short points.
+    #[inline]
+    pub fn outranks_short(self, radius: u32) -> bool {
+        self.is_thin || self.is_long(radius)
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use kestrel_partition::Separator;
     use kestrel_search::squared_distance;
     use proptest::prelude::*;
     use proptest::sample::select;
@@ -117,11 +105,17 @@ mod tests {
     use super::*;
     use crate::radius::{FINAL, code_above};
 
-    /// The point's rank if it is sent across `border`, given the tightest bound that could be proved.
-    fn send(border: &Border, vector: &[f32], radius: u32, bound: f64) -> Option<u8> {
-        let bound_max = border.rule.bound_max(border.separator.depth(vector), length(radius))?;
-        (bound <= bound_max)
-            .then(|| border.rank(vector, if bound <= length(radius) { radius } else { FINAL }))
+    /// The radius that a point is sent with, if it is sent, given the tightest bound that could be proved.
+    fn send(rule: Rule, depth: f64, radius: u32, bound: f64) -> Option<u32> {
+        let bound_max = rule.bound_max(depth, length(radius))?;
+        (bound <= bound_max).then_some(if bound <= length(radius) { radius } else { FINAL })
+    }
+
+    /// Whether a region with this rule answers for the pair of a `remote` point and a `local` one, each as it was sent.
+    fn answers(rule: Rule, remote: Option<u32>, local: Option<u32>) -> bool {
+        remote.is_some_and(|remote| {
+            rule.is_long(remote) || !local.is_some_and(|local| rule.outranks_short(local))
+        })
     }
 
     /// A value itself, or the float next to it.
@@ -142,7 +136,7 @@ mod tests {
             other_radius in select(vec![0.0, 1e-3, 0.9, 1.0, 1.1, 1e3]),
             support in select(vec![0.0, 0.5, 1.0, 1.0, 1.0, 1e3]),
             sides in [-1..=1i8, -1..=1i8, -1..=1i8],
-            is_first: bool,
+            is_thin: bool,
         ) {
             let [x, y] = [steps.0, -steps.1].map(|step| direction.map(|along: f64| (along * f64::from(step)) as f32));
             let origin = [remoteness * direction[1] as f32, -remoteness * direction[0] as f32];
@@ -154,15 +148,14 @@ mod tests {
                 support_radius: beside(support * length(radius), sides[0]).max(0.0),
                 own_depth: beside(depths[0], sides[1]),
                 other_depth: beside(depths[1], sides[2]),
+                is_thin,
             };
-            let border = Border { rule, separator, is_first };
 
             // `y` is at the very edge of the list of `x`.
-            let own = send(&border, &x, radius, distance);
-            let other = send(&border.reversed(), &y, code_above(other_radius * distance), distance);
-            let is_found_there = own.is_some_and(|rank| rank <= other.unwrap_or(NOT_SENT));
-            let is_found_here =
-                length(radius) <= rule.support_radius && other.is_some_and(|rank| rank <= own.unwrap_or(NOT_SENT));
+            let own = send(rule, depths[0], radius, distance);
+            let other = send(rule.reversed(), depths[1], code_above(other_radius * distance), distance);
+            let is_found_there = answers(rule.reversed(), own, other);
+            let is_found_here = length(radius) <= rule.support_radius && answers(rule, other, own);
             prop_assert!(is_found_there != is_found_here, "{:?}: {:?} and {:?}", rule, own, other);
         }
     }

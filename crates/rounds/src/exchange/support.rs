@@ -12,7 +12,7 @@ use rayon::prelude::*;
 
 use super::incoming::{Incoming, read_vectors, write_identities, write_vectors};
 use super::profile::agree;
-use super::rule::Border;
+use super::rule::Rule;
 use super::tuning;
 use crate::Context;
 use crate::radius::{FINAL, length};
@@ -34,25 +34,23 @@ pub fn send_support(context: Context) -> Result<TaskOutput> {
         true => RULES.read_one(files, home)?.ok_or_else(|| RULES.malformed())?,
         false => agree(context)?,
     };
-    let border = |region| Border { is_first: home < region, ..Border::default() };
-    let (mut borders, separators) = (Vec::from_iter((0..plan.regions()).map(border)), plan.separators(home));
-    for &(region, rule) in &rules.borders {
-        let separator = separators[region as usize].clone();
-        borders[region as usize] = Border { rule: rule.into(), separator, ..border(region) };
+    let mut borders = vec![Rule::default(); plan.regions() as usize];
+    for &(region, lengths, is_thin) in &rules.borders {
+        borders[region as usize] = Rule::new(lengths, is_thin);
     }
 
     let crossings = find_crossings(segment, &plan, index.points(), &radii, &borders)?;
-    let write = |(region, (crossings, border)): (usize, (Vec<Crossing>, &Border))| {
-        let (region, mut ranks) = (region as u32, Vec::with_capacity(crossings.len()));
+    let write = |(region, (crossings, &rule)): (usize, (Vec<Crossing>, &Rule))| {
+        let region = region as u32;
         let parts = rules.parts.get(region as usize).cloned().unwrap_or(0..layout.parts);
         // Each sender begins at a part of its own, so that small blocks are spread over them all.
         let size = crossings.len().div_ceil(parts.len()).max(tuning::BLOCK_POINTS_MIN);
         let turns = parts.clone().cycle().skip(home as usize % parts.len());
         let keys = turns.map(|part| segment.peer_in(region) * layout.parts + part);
-        let write = |crossings| write_support(segment, index.points(), crossings, border, &mut ranks);
+        let write = |crossings| write_support(segment, index.points(), crossings, rule);
         let mut blocks = Vec::from_iter(keys.zip(crossings.chunks(size).map(write)));
         blocks.sort_by_key(|block| block.0);
-        (blocks, border.rule.has_support().then(|| (lane_key(lane, region), write_ranks(ranks))))
+        (blocks, rule.has_support().then(|| (lane_key(lane, region), write_ranks(&crossings, rule))))
     };
     let (blocks, ranks): (Vec<_>, Vec<_>) =
         crossings.into_par_iter().zip(&borders).enumerate().with_max_len(1).map(write).unzip();
@@ -82,12 +80,17 @@ fn find_crossings(
     plan: &Plan,
     points: &Points,
     radii: &[u32],
-    borders: &[Border],
+    borders: &[Rule],
 ) -> Result<Vec<Vec<Crossing>>> {
+    // Depths matter only on a border with support.
+    let mut separators = plan.separators(home);
+    for (separator, _) in separators.iter_mut().zip(borders).filter(|(_, rule)| !rule.has_support()) {
+        *separator = Default::default();
+    }
     let home = home..home + 1;
-    let support_radius_max = borders.iter().map(|border| border.rule.support_radius).fold(0.0, f64::max);
+    let support_radius_max = borders.iter().map(|rule| rule.support_radius).fold(0.0, f64::max);
     // Outside its strip, `Rule::bound_max` sends no point.
-    let strips = Strips::new(plan, borders.iter().map(|border| (&border.separator, border.rule.into())));
+    let strips = Strips::new(plan, separators.iter().zip(borders.iter().map(|rule| rule.lengths())));
     let walk_from = |first: usize| {
         let (mut walk, mut found) = (Walk::new(plan, points.dim), Vec::new());
         for (row, &code) in radii.iter().enumerate().skip(first).take(WALK_ROWS) {
@@ -96,7 +99,7 @@ fn find_crossings(
                 continue;
             }
             let bound_max = |region: u32, bound: f64| {
-                let Border { rule, separator, .. } = &borders[region as usize];
+                let (rule, separator) = (borders[region as usize], &separators[region as usize]);
                 let may_be_sent = bound <= radius.max(rule.support_radius);
                 may_be_sent.then(|| rule.bound_max(separator.depth(vector), radius)).flatten()
             };
@@ -118,24 +121,21 @@ fn find_crossings(
     Ok(crossings)
 }
 
-/// The record of the positions that were sent across one border, and their ranks.
-fn write_ranks(mut ranks: Vec<(u32, u8)>) -> Ranks {
-    ranks.sort_unstable();
-    let (positions, ranks): (Vec<u64>, _) =
-        ranks.into_iter().map(|(position, rank)| (u64::from(position), rank)).unzip();
-    Ranks { positions: write_sorted(&positions), ranks }
+/// The record of which of one border's `crossings` outrank the other side's short points.
+fn write_ranks(crossings: &[Crossing], rule: Rule) -> Ranks {
+    let first = crossings.iter().filter(|crossing| rule.outranks_short(crossing.radius));
+    Ranks(write_sorted(&Vec::from_iter(first.map(|crossing| crossing.position.into()))))
 }
 
-/// One block of the first pass, and what its sender must remember of it. Each position is added to `ranks`.
+/// One block of the first pass, and what its sender must remember of it.
 fn write_support(
     Segment { context, layout, .. }: Segment,
     points: &Points,
     crossings: &[Crossing],
-    border: &Border,
-    ranks: &mut Vec<(u32, u8)>,
+    rule: Rule,
 ) -> (Support, Outgoing) {
-    let (runs, sent) = write_runs(layout.exchange, points, crossings, border, ranks);
-    let needs_ids = layout.exchange == Exchange::Direct && border.rule.has_support();
+    let (runs, sent) = write_runs(layout.exchange, points, crossings, rule);
+    let needs_ids = layout.exchange == Exchange::Direct && rule.has_support();
     let wanted = sent.positions.iter().copied().filter(|_| needs_ids);
     (Support { runs, identities: write_identities(points, context.spec.list_length(), wanted).0 }, sent)
 }
@@ -145,13 +145,12 @@ pub fn write_runs(
     exchange: Exchange,
     points: &Points,
     crossings: &[Crossing],
-    border: &Border,
-    ranks: &mut Vec<(u32, u8)>,
+    rule: Rule,
 ) -> (Vec<SupportRun>, Outgoing) {
     let (dim, vector) = (points.dim, |crossing: &Crossing| points.vector(crossing.position as usize));
     // A support point is compared with the receiver's radii, so however short its own is, it needs no finer grid than theirs.
     let grid = |crossing: &Crossing| {
-        let radius = length(crossing.radius).max(tuning::SUPPORT_RADIUS_TYPICAL * border.rule.support_radius);
+        let radius = length(crossing.radius).max(tuning::SUPPORT_RADIUS_TYPICAL * rule.support_radius);
         Grid::with_error(vector(crossing), tuning::SKETCH_ERROR_MAX * radius)
             .filter(|_| exchange != Exchange::Direct)
     };
@@ -169,7 +168,6 @@ pub fn write_runs(
             sent.positions.push(crossing.position);
             sent.grids.push(grid.map(|grid| grid.exponent));
             sent.radii.push(crossing.radius);
-            ranks.push((crossing.position, border.rank(known, crossing.radius)));
         }
         let radii = run.iter().map(|(_, crossing)| crossing.radius);
         SupportRun {
@@ -185,8 +183,8 @@ pub fn write_runs(
     (runs, sent)
 }
 
-/// As the receiver: the points of a message, whose sender sees their border as `border`. `None` if it is malformed.
-pub fn read_support(dim: usize, runs: &[SupportRun], border: &Border) -> Option<Incoming> {
+/// As the receiver: the points of a message that crossed a border with this rule. `None` if it is malformed.
+pub fn read_support(dim: usize, runs: &[SupportRun], rule: Rule) -> Option<Incoming> {
     let count = runs.iter().map(|run| run.count).sum::<usize>();
     let (mut coords, mut points) = (vec![0.0; count * dim], Vec::with_capacity(count));
     for run in runs {
@@ -194,12 +192,10 @@ pub fn read_support(dim: usize, runs: &[SupportRun], border: &Border) -> Option<
         read_vectors(&run.vectors, dim, run.grid, known)?;
         let are_queries = read_flags(&run.are_queries, run.count);
         let mut radii = read_numbers(&run.radii, are_queries.iter().filter(|&&is| is).count())?.into_iter();
-        for ((known, error), is_query) in
-            known.chunks_exact(dim).zip(read_numbers(&run.errors, run.count)?).zip(are_queries)
-        {
+        for (error, is_query) in read_numbers(&run.errors, run.count)?.into_iter().zip(are_queries) {
             let radius = if is_query { radii.next()? } else { FINAL };
-            let (rank, is_wanted) = (border.rank(known, radius), border.rule.has_support());
-            points.push(RemotePoint { grid: run.grid, error, radius, rank, is_wanted });
+            let (is_long, is_wanted) = (rule.is_long(radius), rule.has_support());
+            points.push(RemotePoint { grid: run.grid, error, radius, is_long, is_wanted });
         }
     }
     Some(Incoming { coords, points, ..Incoming::default() })

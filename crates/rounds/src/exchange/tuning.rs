@@ -57,6 +57,9 @@ pub const PROFILE_POINTS_MAX: usize = 1024;
 /// neighbour's points made a part eight times as long as the mean.
 pub const BLOCK_POINTS_MIN: usize = 8192;
 
+/// The thin side's search omits the points that it sent if they are at least one in this many of the segment's.
+pub const POINTS_PER_OMITTED_MAX: usize = 64;
+
 // The model of work that `balance` evens out, in CPU seconds of a recent server core. Only its proportions matter:
 // the scheduler times the real tasks. `journal/balance.md` has its errors.
 

@@ -133,6 +133,7 @@ fn between(random: &mut Random, low: f32, high: f32) -> f32 {
 }
 
 /// For each border a rule on the scale of the scenes, at times with no support, or with a depth that sends all or none.
+/// Either region may be its thin side.
 fn any_rules(random: &mut Random, regions: u32) -> Vec<Rules> {
     let all_parts = Rules { borders: Vec::new(), parts: vec![0..PARTS; regions as usize] };
     let mut rules = vec![all_parts; regions as usize];
@@ -145,8 +146,9 @@ fn any_rules(random: &mut Random, regions: u32) -> Vec<Rules> {
             _ => f64::from(SCALE * between(random, 0.0, 1.5)),
         });
         if random.below(12) > 0 {
-            rules[first as usize].borders.push((second, [radius, own, other]));
-            rules[second as usize].borders.push((first, [radius, other, own]));
+            let is_thin = random.below(2) == 0;
+            rules[first as usize].borders.push((second, [radius, own, other], is_thin));
+            rules[second as usize].borders.push((first, [radius, other, own], !is_thin));
         }
     }
     rules

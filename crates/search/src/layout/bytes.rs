@@ -243,6 +243,17 @@ fn in_order_of_sums<S: Simd>([a, b, c, d]: [Ints; LEAF_TILES]) -> [Ints; LEAF_TI
     }
 }
 
+/// For a leaf's points, in the order of their sums: the greatest sum if the point is `kept`, and otherwise the least.
+#[inline(always)]
+pub(crate) fn ceilings<S: Simd>(simd: S, kept: [u16; LEAF_TILES]) -> [Ints; LEAF_TILES] {
+    let least = simd.splat_int(if S::NARROW_SUMS { i16::MIN.into() } else { i32::MIN });
+    let mut ceilings = [Ints::default(); LEAF_TILES];
+    for (ceilings, kept) in ceilings.iter_mut().zip(kept) {
+        *ceilings = simd.select(kept, passing_all(simd).as_floats(), least.as_floats()).as_ints();
+    }
+    in_order_of_sums::<S>(ceilings)
+}
+
 /// A right side that every sum meets.
 #[inline(always)]
 fn passing_all<S: Simd>(simd: S) -> Ints {
@@ -293,6 +304,12 @@ pub(crate) fn add_sums<S: Simd>(simd: S, a: Ints, b: Ints) -> Ints {
 #[inline(always)]
 pub(crate) fn max_sums<S: Simd>(simd: S, a: Ints, b: Ints) -> Ints {
     if S::NARROW_SUMS { simd.max_pairs(a, b) } else { simd.max_ints(a, b) }
+}
+
+/// The lesser of each two.
+#[inline(always)]
+pub(crate) fn min_sums<S: Simd>(simd: S, a: Ints, b: Ints) -> Ints {
+    if S::NARROW_SUMS { simd.min_pairs(a, b) } else { simd.min_ints(a, b) }
 }
 
 /// The greatest sum in each of 16 vectors, whose bits are given.

@@ -14,6 +14,7 @@
 //! `D` and `r` stay in f64, with no more slack than their rounding needs: one f32 step of an outlier's distance
 //! can be wider than the whole index.
 
+use super::mask::{Mask, kept_leaves};
 use crate::layout::{AXES_BLOCK, Frame, GROUP, LEAF, LEAF_TILES, Matrix, RADIUS_STEPS};
 use crate::patch::{BoxRow, Level, Patch, Tiles};
 use crate::simd::{Floats, Ints, LANES, Simd, each_half, first_lanes, set_bits};
@@ -39,13 +40,14 @@ struct Bearing {
     margin: f64,
 }
 
-/// Offers a query every vector of the patch that may be within its reach, likeliest groups first.
+/// Offers a query every vector of the patch that `mask` keeps and that may be within its reach, likeliest groups first.
 #[inline(always)]
 pub(super) fn offer<S: Simd>(
     simd: S,
     points: Matrix,
     patch: &Patch,
     vector: &[f32],
+    mask: &Mask,
     seeker: &mut impl Seeker,
 ) {
     let frame = &patch.frame;
@@ -66,9 +68,10 @@ pub(super) fn offer<S: Simd>(
         if needed > lead {
             break;
         }
-        let (boxes, present) = tiles.boxes(Level::Leaf, group);
+        let ((boxes, present), mask) = (tiles.boxes(Level::Leaf, group), mask.of(group));
+        let present = present & kept_leaves(mask);
         for lane in set_bits(present & !simd.above(simd.splat(needed), bearing.box_leads(simd, boxes))) {
-            bearing.offer_leaf(simd, tiles, group * LANES + lane, seeker);
+            bearing.offer_leaf(simd, tiles, (group * LANES + lane, mask[lane]), seeker);
         }
     }
 }
@@ -131,7 +134,13 @@ impl Bearing {
     }
 
     #[inline(always)]
-    fn offer_leaf<S: Simd>(&self, simd: S, tiles: &Tiles, leaf: usize, seeker: &mut impl Seeker) {
+    fn offer_leaf<S: Simd>(
+        &self,
+        simd: S,
+        tiles: &Tiles,
+        (leaf, kept): (usize, [u16; LEAF_TILES]),
+        seeker: &mut impl Seeker,
+    ) {
         let needed = simd.splat(self.lead_needed(seeker.reach()));
         for (part, entries) in tiles.entries()[leaf * LEAF..].chunks(LANES).take(LEAF_TILES).enumerate() {
             let (tile, mut dots) = (tiles.tile(leaf * LEAF_TILES + part), simd.splat_int(0));
@@ -139,8 +148,9 @@ impl Bearing {
                 dots = simd.dot_pairs(dots, words, word);
             }
             // A tile holds −2 times its images.
-            let passed =
-                first_lanes(entries.len()) & !simd.above(needed, self.leads(simd, dots, -2.0, tile.norms()));
+            let passed = kept[part]
+                & first_lanes(entries.len())
+                & !simd.above(needed, self.leads(simd, dots, -2.0, tile.norms()));
             let mut chosen = [0; LANES];
             chosen.iter_mut().zip(set_bits(passed)).for_each(|(chosen, lane)| *chosen = entries[lane]);
             seeker.offer(simd, &chosen[..passed.count_ones() as usize]);

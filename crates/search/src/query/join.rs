@@ -11,6 +11,7 @@ use std::sync::OnceLock;
 use rayon::prelude::*;
 
 use super::far::{self, Seeker};
+use super::mask::{GroupMask, Mask, kept_leaves};
 use super::probes::{DISTANCE_MAX, ONE_WAY, Probes, limits_for};
 use super::queries::Queries;
 use super::scan::{Scanner, squared_steps};
@@ -19,7 +20,7 @@ use crate::layout::{GROUP, Matrix};
 use crate::matches::BatchMatches;
 use crate::patch::{Patch, REPEATED, Tiles};
 use crate::simd::{Floats, LANES, Simd, TUNED_DIM, prefetch_row, specialised, vectorised};
-use crate::{Ball, Matches};
+use crate::{Ball, Matches, Omission};
 
 /// A query's candidates are checked once it has this many, so that one that overflows is soon abandoned.
 const UNCHECKED_MAX: usize = 256;
@@ -66,6 +67,8 @@ struct Worker<'a> {
     scanner: Scanner,
     /// The number of the batch's first query.
     first: usize,
+    /// What the batch omits from the patch in hand.
+    mask: Mask,
     rows: Vec<Row>,
     found: Found,
     /// For each tile of queries, the parts of their balls, rounded up: radii, errors and reverse radii.
@@ -94,14 +97,23 @@ impl<'a> Join<'a> {
     }
 
     /// `None` if cancelled.
-    pub fn run<S: Simd>(&self, simd: S) -> Option<Matches> {
-        let batch = batch_rows(0, self.queries.dim);
-        let parts = (0..self.balls.len().div_ceil(batch)).into_par_iter().map_init(
-            || Worker::new(self),
-            |worker, number| {
-                worker.answer(simd, number * batch, batch.min(self.balls.len() - number * batch))
-            },
-        );
+    pub fn run<S: Simd>(&self, simd: S, omissions: &[Omission]) -> Option<Matches> {
+        let (rows_max, mut batches, mut end) = (batch_rows(0, self.queries.dim), Vec::new(), 0);
+        let mut cut = |rows: Range<usize>, positions| {
+            // A run's batches are equally long, since a short one is slow for each query.
+            let size = rows.len().div_ceil(rows.len().div_ceil(rows_max).max(1)).max(1);
+            let batch = |first: usize| Omission { queries: first..rows.end.min(first + size), positions };
+            batches.extend(rows.clone().step_by(size).map(batch));
+        };
+        for Omission { queries, positions } in omissions {
+            assert!(end <= queries.start && queries.start <= queries.end, "the runs of omissions ascend");
+            cut(end..queries.start, &[][..]);
+            cut(queries.clone(), positions);
+            end = queries.end;
+        }
+        cut(end..self.balls.len(), &[]);
+        let parts =
+            batches.par_iter().map_init(|| Worker::new(self), |worker, batch| worker.answer(simd, batch));
         Some(Matches { batches: parts.collect::<Option<_>>()? })
     }
 
@@ -162,6 +174,7 @@ impl<'a> Worker<'a> {
             probes: Probes::new(join.queries.dim),
             scanner: Scanner::new(join.queries.dim.div_ceil(2)),
             first: 0,
+            mask: Mask::NONE,
             rows: Vec::new(),
             found: [[0; HITS_AT_ONCE * LANES]; 2],
             balls: Vec::new(),
@@ -170,18 +183,18 @@ impl<'a> Worker<'a> {
         })
     }
 
-    /// The matches of `count` queries from `first` on. `None` if cancelled.
-    fn answer<S: Simd>(&mut self, simd: S, first: usize, count: usize) -> Option<BatchMatches> {
-        let join = self.join;
+    /// The matches of one batch's queries. `None` if cancelled.
+    fn answer<S: Simd>(&mut self, simd: S, batch: &Omission) -> Option<BatchMatches> {
+        let (join, first, count) = (self.join, batch.queries.start, batch.queries.len());
         vectorised!(simd, self.load(simd, first, count));
         for patch in vectorised!(simd, self.queries.nearby_patches(simd, join.search.patches)) {
             if (join.search.cancelled)() {
                 return None;
             }
-            self.visit(simd, patch);
+            self.visit(simd, patch, batch.positions);
         }
         // Few rows have been checked yet, so all share one list.
-        let (mut matches, mut shared) = (BatchMatches::default(), Vec::new());
+        let (mut matches, mut shared) = (BatchMatches::starting_at(first), Vec::new());
         vectorised!(simd, {
             for query in 0..count {
                 for &entry in self.rows.get(query + 1).map_or(&[][..], |next| &next.unchecked) {
@@ -231,15 +244,22 @@ impl<'a> Worker<'a> {
         }
     }
 
-    fn visit<S: Simd>(&mut self, simd: S, number: usize) {
+    fn visit<S: Simd>(&mut self, simd: S, number: usize, omitted: &[u32]) {
         let (join, points) = (self.join, self.join.search.points);
         let (patch, longest) = (&join.search.patches[number], join.patch_radii[number].0);
         vectorised!(simd, self.reach_for(simd, longest));
         self.probes.aim(simd, &patch.frame, &self.queries, &self.reaches);
+        if self.probes.far.is_empty() && self.probes.near.is_empty() {
+            return;
+        }
+        self.mask.load(patch, omitted, || patch.tiles(simd, points));
         for &query in &self.probes.far {
             let (row, query) = (&mut self.rows[query as usize], self.first + query as usize);
             let mut seeker = FarQuery { join, query, reach: join.balls[query].reach(longest), row };
-            vectorised!(simd, far::offer(simd, points, patch, join.queries.row(query as u32), &mut seeker));
+            vectorised!(
+                simd,
+                far::offer(simd, points, patch, join.queries.row(query as u32), &self.mask, &mut seeker)
+            );
         }
         if self.probes.near.is_empty() {
             return;
@@ -265,15 +285,15 @@ impl<'a> Worker<'a> {
 
     #[inline(always)]
     fn scan_group<S: Simd>(&mut self, simd: S, tiles: &Tiles, radii: &PatchRadii, group: usize) {
-        let Self { join, probes, scanner, rows, balls, found, .. } = self;
-        let (balls, longest) = (&balls[..], radii.groups[group]);
+        let Self { join, probes, scanner, rows, balls, found, mask, .. } = self;
+        let (balls, longest, mask) = (&balls[..], radii.groups[group], mask.of(group));
         let limits = std::convert::identity(
             #[inline(always)]
             |probes: &Probes, tile: usize| {
                 probes.ruler.limits(simd, reaches(simd, balls[tile], simd.splat(longest)))
             },
         );
-        if !scanner.approach(simd, tiles, (probes, limits), group) {
+        if kept_leaves(mask) == 0 || !scanner.approach(simd, tiles, (probes, limits), group) {
             return;
         }
         let (mut steps, mut longest) = ([simd.splat(0.0); GROUP / LANES], simd.splat(0.0));
@@ -283,13 +303,16 @@ impl<'a> Worker<'a> {
             longest = simd.max(longest, *steps);
         }
         let longest = longest.0.into_iter().fold(0.0, f32::max);
-        vectorised!(simd, scanner.sieve::<S, true>(simd, tiles, (probes, limits), group, (&steps, longest)));
+        vectorised!(
+            simd,
+            scanner.sieve::<S, true>(simd, tiles, (probes, limits), group, (&steps, longest), mask)
+        );
 
         let mut abandoned = Vec::new();
         for first in (0..scanner.hit_count).step_by(HITS_AT_ONCE) {
             let hits = first..scanner.hit_count.min(first + HITS_AT_ONCE);
             let count =
-                vectorised!(simd, measure(simd, (tiles, group, &steps), probes, scanner, hits, found));
+                vectorised!(simd, measure(simd, (tiles, group, &steps, mask), probes, scanner, hits, found));
             for (&query, &entry) in found[0][..count].iter().zip(&found[1]) {
                 let (query, row) = (query as usize, &mut rows[query as usize]);
                 row.unchecked.push(entry as u32);
@@ -306,11 +329,11 @@ impl<'a> Worker<'a> {
     }
 }
 
-/// Lists the candidates among some hits in a group, whose points have the given radii in steps, and counts them.
+/// Lists the candidates among some hits in a group, whose points have the given radii in steps and mask, and counts them.
 #[inline(always)]
 fn measure<S: Simd>(
     simd: S,
-    (tiles, group, radii): (&Tiles, usize, &[Floats]),
+    (tiles, group, radii, mask): (&Tiles, usize, &[Floats], &GroupMask),
     probes: &Probes,
     scanner: &Scanner,
     hits: Range<usize>,
@@ -323,7 +346,7 @@ fn measure<S: Simd>(
         let own = simd.splat_int(probes.reaches.get(query)).as_floats();
         let limits = limits_for(simd, simd.max(simd.add(radii[number], added), own));
         let limits = simd.min_ints(limits, simd.splat_int(probes.limits.get(query)));
-        let within = simd.at_most(squared_steps(simd, tile, probes, query), limits);
+        let within = simd.at_most(squared_steps(simd, tile, probes, query), limits) & mask.as_flattened()[number];
         queries[count..][..LANES].fill(query as i32);
         simd.compress(within, tile.entries(), &mut entries[count..]);
         count += within.count_ones() as usize;

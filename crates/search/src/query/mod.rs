@@ -14,7 +14,7 @@
 //! Steps 1 to 3 only discard points that are provably *farther* than `k` others or than the query's
 //! limit, so neither the kernel nor the order of the work can change a result.
 //!
-//! The range [`join`] shares steps 1 and 2.
+//! The range [`join`] shares steps 1 and 2, and can [`mask`] points out of them.
 //!
 //! Patches between which boxes rule out next to nothing are [`partners`], and compared [`both_ways`] instead.
 
@@ -23,6 +23,7 @@ mod boxes;
 mod column;
 mod far;
 mod join;
+mod mask;
 mod partners;
 mod planes;
 mod probes;
@@ -46,6 +47,7 @@ use crate::simd::{LANES, Simd, vectorised};
 use crate::{Cancelled, Lists};
 pub use column::thread_bytes;
 pub(crate) use join::Join;
+use mask::Mask;
 pub(crate) use partners::Partners;
 use probes::Probes;
 use queries::Queries;
@@ -231,7 +233,14 @@ impl<'a> Worker<'a> {
             let mut seeker = FarQuery { shortlists, query: query as usize };
             vectorised!(
                 simd,
-                far::offer(simd, search.points, patch, queries.vectors[query as usize], &mut seeker)
+                far::offer(
+                    simd,
+                    search.points,
+                    patch,
+                    queries.vectors[query as usize],
+                    &Mask::NONE,
+                    &mut seeker
+                )
             );
         }
         if !probes.near.is_empty() {

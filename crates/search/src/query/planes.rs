@@ -24,9 +24,12 @@ use std::ops::Range;
 
 use super::boxes::ActiveQueries;
 use super::column::Column;
+use super::mask::GroupMask;
 use super::probes::{Probes, RUN_TILES};
 use crate::layout::LEAF_TILES;
-use crate::layout::bytes::{add_sums, bound, excess, greatest_sums, max_sums, query_bytes, words_in_row};
+use crate::layout::bytes::{
+    add_sums, bound, ceilings, excess, greatest_sums, max_sums, min_sums, query_bytes, words_in_row,
+};
 use crate::patch::Tiles;
 use crate::simd::{
     Floats, Ints, LANES, Simd, each_half, first_lanes, mean_word, pair, set_bits, specialised, unrolled,
@@ -55,6 +58,8 @@ pub(super) struct Planes {
     /// What each point's radius adds to its sum, and the longest radius in steps.
     radii: [[Ints; LEAF_TILES]; LANES],
     longest: f32,
+    /// The most that each point's sum counts as. That keeps a point that is omitted out of the fronts.
+    ceilings: [[Ints; LEAF_TILES]; LANES],
 }
 
 impl Planes {
@@ -73,7 +78,8 @@ impl Planes {
         }
     }
 
-    /// Starts on a group. If `BOTH_WAYS`, it is given the radii of its points in steps, and the longest of them.
+    /// Starts on a group. If `BOTH_WAYS`, it is given the radii of its points in steps, and the longest of them,
+    /// and its fronts are those of the points that `mask` keeps.
     #[inline(always)]
     pub fn load<S: Simd, const BOTH_WAYS: bool>(
         &mut self,
@@ -81,6 +87,7 @@ impl Planes {
         tiles: &Tiles,
         group: usize,
         (radii, longest): (&[Floats], f32),
+        mask: &GroupMask,
     ) {
         self.longest = longest;
         for leaf in 0..tiles.leaves_in(group) {
@@ -100,6 +107,7 @@ impl Planes {
             if BOTH_WAYS {
                 self.radii[leaf] =
                     tiles.byte_frame(group).products_of_radii(simd, &radii[leaf * LEAF_TILES..]);
+                self.ceilings[leaf] = ceilings(simd, mask[leaf]);
             }
         }
     }
@@ -273,7 +281,9 @@ impl Planes {
                         *sum = simd.dot_bytes(*sum, direction, points);
                     }
                 });
-                for (&sum, &radii) in sums[..vectors].iter().zip(&self.radii[leaf % LANES]) {
+                let (radii, ceilings) = (&self.radii[leaf % LANES], &self.ceilings[leaf % LANES]);
+                for ((&sum, &radii), &ceilings) in sums[..vectors].iter().zip(radii).zip(ceilings) {
+                    let sum = if BOTH_WAYS { min_sums(simd, sum, ceilings) } else { sum };
                     most[0] = max_sums(simd, most[0], sum);
                     if BOTH_WAYS {
                         most[1] = max_sums(simd, most[1], add_sums(simd, sum, radii));

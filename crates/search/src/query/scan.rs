@@ -9,6 +9,7 @@ use std::ops::Range;
 
 use super::boxes::{ActiveQueries, Limits, nearest_groups};
 use super::column::{BATCH_MAX, Column};
+use super::mask::{GroupMask, WHOLE_GROUP, kept_leaves};
 use super::planes::Planes;
 use super::probes::{Probes, WIDE_WORDS};
 use super::shortlist::Shortlists;
@@ -140,7 +141,14 @@ impl Scanner {
             }
             vectorised!(
                 simd,
-                self.sieve::<S, false>(simd, tiles, (probes, Probes::limits_of), group, (&[], 0.0))
+                self.sieve::<S, false>(
+                    simd,
+                    tiles,
+                    (probes, Probes::limits_of),
+                    group,
+                    (&[], 0.0),
+                    &WHOLE_GROUP
+                )
             );
             let (mut hits, is_wide) = (0..self.hit_count, tiles.width >= WIDE_WORDS);
             if is_wide {
@@ -167,6 +175,7 @@ impl Scanner {
 
     /// Lists the *hits* in the group last approached: the pairs of a query and a tile with a point past the
     /// sieve. If `BOTH_WAYS`, it is given the radii of the group's points in steps, and the longest of them.
+    /// It may then leave out hits on the points that `mask` omits.
     #[inline(always)]
     pub fn sieve<S: Simd, const BOTH_WAYS: bool>(
         &mut self,
@@ -175,12 +184,14 @@ impl Scanner {
         (probes, limits): (&Probes, impl Limits),
         group: usize,
         (radii, longest): (&[Floats], f32),
+        mask: &GroupMask,
     ) {
         let ((boxes, present), widths, mut hits) = (tiles.boxes(Level::Leaf, group), self.widths, 0);
+        let present = if BOTH_WAYS { present & kept_leaves(mask) } else { present };
         let Self { active, planes, tags, runs, .. } = self;
         let by_planes = *runs != 0;
         if by_planes {
-            vectorised!(simd, planes.load::<S, BOTH_WAYS>(simd, tiles, group, (radii, longest)));
+            vectorised!(simd, planes.load::<S, BOTH_WAYS>(simd, tiles, group, (radii, longest), mask));
             vectorised!(
                 simd,
                 planes.thin::<S, BOTH_WAYS>(simd, (tiles, group), probes, *runs, &mut active.tiles)
@@ -226,7 +237,7 @@ impl Scanner {
             )
         );
 
-        let (sieved, mut kept) = (counts.iter().take(present.count_ones() as usize).sum::<usize>(), 0);
+        let (sieved, mut kept) = (set_bits(reached).map(|leaf| counts[leaf]).sum::<usize>(), 0);
         self.leaves_sieved += sieved;
         for leaf in set_bits(reached) {
             prefetch(simd, ahead.next().map_or(&[], bytes_ahead));

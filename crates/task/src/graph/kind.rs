@@ -81,7 +81,7 @@ pub enum Kind {
     Support,
     /// The rules that a region followed in that pass.
     OwnRules,
-    /// The ranks of the points that it sent, which decide the end at which a pair meets.
+    /// Which of the points that it sent rank first, which decides the end at which a pair meets.
     Ranks,
     /// Which points it sent where, since replies name them only by their order.
     Sent,

@@ -73,8 +73,9 @@ pub const OWN_RULES: Channel<Rules> = Channel::new(Kind::OwnRules);
 /// How one region sends its points.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Rules {
-    /// For each region across a border with support, ascending: the support radius and the two depths, the reader's first.
-    pub borders: Vec<(u32, [f64; 3])>,
+    /// For each region across a border with support, ascending: the support radius and the two depths, the reader's first;
+    /// and whether the reader is the border's thin side.
+    pub borders: Vec<(u32, [f64; 3], bool)>,
     /// For each region, those of its parts that may be written to. Empty if regions have no parts.
     pub parts: Vec<std::ops::Range<u32>>,
 }
@@ -127,16 +128,10 @@ pub struct SupportRun {
 /// From `sketch` or `send` to those of the region's own tasks that receive points. The [`lane_key`](super::lane_key)s number the regions across its borders.
 pub const RANKS: Channel<Ranks> = Channel::new(Kind::Ranks);
 
-/// What a region needs to know of one segment's first pass, to tell which pairs it answers for.
-#[derive(Default, Serialize, Deserialize)]
-pub struct Ranks {
-    /// Sorted numbers: the positions that were sent.
-    #[serde(with = "raw")]
-    pub positions: Vec<u8>,
-    /// Those points' ranks. Of two points that were sent both ways, the lower goes on.
-    #[serde(with = "raw")]
-    pub ranks: Vec<u8>,
-}
+/// Sorted numbers: the positions that one segment sent across one border, and that outrank the other region's points
+/// of short radius. The other region answers for those pairs.
+#[derive(Serialize, Deserialize)]
+pub struct Ranks(#[serde(with = "raw")] pub Vec<u8>);
 
 /// What `sketch` or `send` sent, for the region's `refine` or `finish`, under the same keys as it was sent.
 pub const SENT: Channel<Outgoing> = Channel::new(Kind::Sent);
@@ -201,8 +196,8 @@ pub struct RemotePoint {
     pub error: u32,
     /// The code of its radius, or zero if it is no query.
     pub radius: u32,
-    /// See [`Ranks::ranks`].
-    pub rank: u8,
+    /// Whether it was sent with a radius longer than the support radius, so that no point outranks it.
+    pub is_long: bool,
     /// Whether it is searched for in reverse. At first that holds for every point across a border with support, and in
     /// the last pass for those that came with their ids.
     pub is_wanted: bool,
