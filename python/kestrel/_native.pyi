@@ -10,6 +10,7 @@ from os import PathLike
 from typing import Any, Self, TypeAlias, final, type_check_only
 
 _Peer: TypeAlias = tuple[str, str]  # a node's name, and host:port
+_Location: TypeAlias = tuple[str, str, str]  # a host, its rack and its copyset
 _File: TypeAlias = tuple[str, str]  # a name, and a checksum
 _Entry: TypeAlias = tuple[str, str, int, int, int]  # key, value, revisions of creation and last change, lease
 _Clause: TypeAlias = tuple[str, str, bool, str, int]  # verb, key, whether it is a prefix, text, number
@@ -23,6 +24,7 @@ __all__ = [
     "EtcdError",
     "Index",
     "Input",
+    "Redundancy",
     "Schedule",
     "StoreClient",
     "StoreError",
@@ -206,6 +208,15 @@ class Worker:
     def trim(self, at_once: bool) -> None: ...
     def give_up_on(self, node: str, address: str, is_down: bool) -> None:
         """Fail the calls that wait for that node; if it is only slow, just those sending it a second copy."""
+
+@final
+class Redundancy:
+    """The rule of where a durable file's copies go: see ``crates/scheduler/src/redundancy.rs``."""
+
+    def __new__(cls, copies: int, racks: int) -> Self: ...
+    def is_met(self, holders: Sequence[_Location]) -> bool: ...
+    def ranks(self, holders: Sequence[_Location], targets: Sequence[_Location]) -> list[int | None]:
+        """How good each target is for the next copy: lower is better, and None is of no use."""
 
 @final
 class Schedule:

@@ -11,6 +11,7 @@ mod fork;
 mod index;
 mod input;
 mod local;
+mod redundancy;
 mod results;
 mod schedule;
 mod store;
@@ -38,6 +39,8 @@ mod _native {
     const HASHED_BLOCK_BYTES: usize = kestrel_tables::HASHED_BLOCK_BYTES;
     #[pymodule_export]
     use crate::local::{run_local, usable_cores};
+    #[pymodule_export]
+    use crate::redundancy::Redundancy;
     #[pymodule_export]
     use crate::results::{
         attach_columns, attach_columns_in_place, cast_ids, cast_ids_in_place, common_id_type, count_rows,

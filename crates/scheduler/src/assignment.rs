@@ -1,6 +1,6 @@
 //! What an attempt is told: where its inputs lie, whom to ask for them, and who takes its second copies.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use kestrel_task::{Class, Input, JobSpec, Kind, Stage, StageSpec};
 
@@ -93,26 +93,28 @@ fn best_holders(job: &Job, file: &File, reader: NodeId) -> Vec<NodeId> {
     holders
 }
 
-/// Nodes on other hosts. All the tasks of a stage look the same distance round a ring of hosts, so each receives about as
-/// many copies as it sends. The distance changes with the stage, so that a node's copies scatter.
+/// Nodes on other hosts, the best placed first. All the tasks of a stage look the same distance round a ring of those,
+/// so each receives about as many copies as it sends. The distance changes with the stage, so that a node's copies scatter.
 fn mirrors(job: &Job, node: NodeId, stage: Stage) -> Vec<NodeId> {
     const GOLDEN_RATIO: f64 = 0.618_033_988_749_895;
-    let is_fit = |other: &NodeId| *other == node || job.nodes.can_store(*other) && !job.nodes.is_slow(*other);
-    let mut ring = Vec::from_iter(job.nodes.hosts().flatten().copied().filter(is_fit));
-    let turn = (f64::from(stage as u8) * GOLDEN_RATIO).fract();
+    let mut ring = Vec::from_iter(job.nodes.hosts().flatten().copied());
     let own = ring.iter().position(|other| *other == node).expect("every node is on a host");
-    let first = (own + 1 + (turn * (ring.len() - 1) as f64) as usize) % ring.len();
-    ring.rotate_left(first);
-    let mut mirrors: Vec<NodeId> = Vec::new();
-    for other in ring {
-        if mirrors.iter().chain([&node]).all(|taken| job.nodes[*taken].host != job.nodes[other].host) {
-            mirrors.push(other);
-            if mirrors.len() == MIRRORS {
-                break;
-            }
+    ring.rotate_left(own);
+    let (here, mut by_rank) = ([job.nodes.location(node)], BTreeMap::<u8, Vec<NodeId>>::new());
+    for other in ring.into_iter().filter(|other| job.nodes.can_store(*other) && !job.nodes.is_slow(*other)) {
+        if let Some(rank) = job.setup.redundancy.rank(&here, job.nodes.location(other)) {
+            by_rank.entry(rank).or_default().push(other);
         }
     }
-    mirrors
+    let turn = (f64::from(stage as u8) * GOLDEN_RATIO).fract();
+    let seat = job.nodes.host_mates(node).iter().take_while(|mate| **mate != node).count();
+    let turned = by_rank.into_values().flat_map(|mut equals| {
+        let first = (seat + (turn * equals.len() as f64) as usize) % equals.len();
+        equals.rotate_left(first);
+        equals
+    });
+    let mut hosts = BTreeSet::new();
+    turned.filter(|other| hosts.insert(job.nodes[*other].host)).take(MIRRORS).collect()
 }
 
 /// How large a scratch file of this task may be and still get a spare copy. Each file that survives its

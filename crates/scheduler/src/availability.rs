@@ -1,4 +1,4 @@
-//! Which files cannot be read, and which durable ones can be read on only one host.
+//! Which files cannot be read, and which durable ones have too few readable copies.
 //!
 //! A large job has a hundred thousand files, and between two steps few of them change. So only those are looked at
 //! again, unless a node has come or gone.
@@ -8,9 +8,10 @@ use std::collections::BTreeSet;
 use kestrel_task::{FileId, Kind};
 
 use crate::lineage::File;
+use crate::redundancy::{Location, Redundancy};
 
-/// For each node, its host if its files can be read.
-pub type ReadableHosts = Vec<Option<u32>>;
+/// For each node, its location if its files can be read.
+pub type ReadableHosts = Vec<Option<Location<u32>>>;
 
 /// The files that are short of readable copies.
 #[derive(Default)]
@@ -27,11 +28,10 @@ impl Availability {
     }
 
     /// Takes note of a file that is new, or whose holders may have changed.
-    pub fn note_file(&mut self, id: FileId, file: &File) {
-        let mut hosts = file.holders.iter().filter_map(|node| self.hosts[*node as usize]);
-        let first = hosts.next();
-        let is_lost = first.is_none() && !file.is_external;
-        let is_exposed = id.kind.is_durable() && hosts.all(|host| Some(host) == first);
+    pub fn note_file(&mut self, id: FileId, file: &File, redundancy: Redundancy) {
+        let readable = || file.holders.iter().filter_map(|node| self.hosts[*node as usize]);
+        let is_lost = readable().next().is_none() && !file.is_external;
+        let is_exposed = id.kind.is_durable() && !redundancy.is_met(readable());
         for (files, belongs) in [(&mut self.lost, is_lost), (&mut self.exposed, is_exposed)] {
             if belongs {
                 files.insert(id);
@@ -46,7 +46,7 @@ impl Availability {
         self.lost.iter().copied()
     }
 
-    /// The durable files of one kind that cannot be read on two hosts, by index.
+    /// The durable files of one kind that cannot be read on enough hosts and racks, by index.
     pub fn exposed(&self, kind: Kind) -> impl Iterator<Item = FileId> {
         self.exposed.range(FileId { kind, index: 0 }..=FileId { kind, index: u32::MAX }).copied()
     }

@@ -1,4 +1,4 @@
-//! Keeps durable files on two hosts, spreads those that every node reads, and confirms the results before the commit.
+//! Keeps durable files on enough hosts and racks, spreads those that every node reads, and confirms the results before the commit.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -134,7 +134,7 @@ impl Durability {
         if are_few { late } else { overdue_by(OPERATION_BLIND_SECONDS + job.setup.stall_seconds) }
     }
 
-    /// Another copy of each durable file that is readable on one host only.
+    /// Another copy of each durable file that is readable on too few hosts or racks.
     pub fn second_copies(&self, job: &Job, operations: &Operations) -> Vec<FileCopy> {
         let (nodes, laggards) = (&job.nodes, self.laggards(job, operations));
         let (mut fetching, mut tasks) = (vec![0u32; nodes.ids().len()], vec![0u32; nodes.ids().len()]);
@@ -146,7 +146,7 @@ impl Durability {
         }
         let (has_tasks, mut copies) = (!job.needs.all().is_empty(), Vec::new());
         let kinds = job.graph.kinds().filter(|kind| kind.is_durable() && *kind != Kind::Shard);
-        // While every readable copy counts, only the files that are on one host need be looked at.
+        // While every readable copy counts, only the files that are short of copies need be looked at.
         let doubtful = |kind| match has_tasks && laggards.is_empty() {
             true => Vec::from_iter(job.lineage.availability().exposed(kind)),
             false => job.lineage.files(kind).map(|(id, _)| id).collect(),
@@ -160,24 +160,25 @@ impl Durability {
             let counts = |node: &NodeId| (has_tasks && !laggards.contains(node)) || is_sound(node);
             let arriving = || under_way.get(&file).into_iter().flatten().copied();
             let expected = || job.readable_holders(file).chain(arriving()).filter(counts);
-            if nodes.span_hosts(expected()) {
+            if nodes.are_enough(expected()) {
                 continue;
             }
             let source =
                 job.readable_holders(file).max_by_key(|node| (is_sound(node), !nodes.is_slow(*node)));
-            let (Some(source), taken) = (source, expected().next().map(|node| nodes[node].host)) else {
-                continue;
-            };
-            let fits = |node: &NodeId| {
-                fetching[*node as usize] < COPIES_PER_NODE_MAX
-                    && nodes.can_store(*node)
-                    && taken != Some(nodes[*node].host)
-                    && !laggards.contains(node)
-            };
+            let Some(source) = source else { continue };
+            let taken = Vec::from_iter(expected().map(|node| nodes.location(node)));
+            let able = nodes.ids().filter(|node| nodes.can_store(*node) && !laggards.contains(node));
+            let ranked = |node| Some((job.setup.redundancy.rank(&taken, nodes.location(node))?, node));
+            let is_busy = |node: NodeId| fetching[node as usize] >= COPIES_PER_NODE_MAX;
             let scatter = |node: NodeId| (node + file.index * 7 + file.kind as u32) % nodes.ids().end;
             let load = |node: NodeId| 2 * fetching[node as usize] + tasks[node as usize];
-            let rank = |node: &NodeId| (nodes.is_slow(*node), load(*node), scatter(*node));
-            if let Some(target) = nodes.ids().filter(fits).min_by_key(rank) {
+            let order = |&(rank, node): &(u8, NodeId)| {
+                (rank, is_busy(node), nodes.is_slow(node), load(node), scatter(node))
+            };
+            // The file waits for a busy node in the right place, since a copy elsewhere would stay for good.
+            if let Some((_, target)) = able.filter_map(ranked).min_by_key(order)
+                && !is_busy(target)
+            {
                 fetching[target as usize] += 1;
                 copies.push(FileCopy { file, source, target, is_optional: false });
             }
@@ -224,7 +225,7 @@ impl Durability {
         job.readable_holders(id).filter(is_safe).collect()
     }
 
-    /// With no task left: the results, if each is confirmed on two hosts. Otherwise, the confirmations to ask for.
+    /// With no task left: the results, if each is confirmed on enough hosts and racks. Otherwise, the confirmations to ask for.
     pub fn results(&self, job: &Job, operations: &Operations) -> Result<Vec<StoredFile>, Vec<Operation>> {
         let kinds = || job.graph.kinds().filter(|kind| kind.class() == Class::Result);
         let results = || kinds().flat_map(|kind| job.lineage.files(kind));
@@ -234,7 +235,7 @@ impl Durability {
         let (mut questions, mut is_safe) = (BTreeMap::<NodeId, Vec<FileId>>::new(), true);
         for (id, file) in results().filter(|_| !job.setup.is_external) {
             let safe = self.safe_holders(job, id);
-            if !job.nodes.span_hosts(safe.iter().copied()) {
+            if !job.nodes.are_enough(safe.iter().copied()) {
                 is_safe = false;
                 let open = file.holders.iter().filter(|node| !safe.contains(node) && !asked.contains(node));
                 let able = open.filter(|node| job.nodes.can_store(**node));

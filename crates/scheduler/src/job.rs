@@ -47,7 +47,7 @@ impl Job {
         let pace = setup.spec.pace.take();
         let graph = Arc::new(Graph::new(&setup.spec, None));
         assert_eq!(setup.shards.len(), setup.spec.shards as usize);
-        let mut nodes = Nodes::default();
+        let mut nodes = Nodes::new(setup.redundancy);
         let shard = |stored: &StoredFile| {
             let mut file = File::new(stored.bytes, stored.checksum.clone(), stored.rows);
             file.is_external = setup.is_external;
@@ -73,8 +73,8 @@ impl Job {
 
     /// Has the lineage find which files are short of copies, with the nodes as they are now.
     pub fn review_files(&mut self) {
-        let host = |node| self.nodes.is_readable(node).then(|| self.nodes[node].host);
-        self.lineage.review(self.nodes.ids().map(host).collect());
+        let location = |node| self.nodes.is_readable(node).then(|| self.nodes.location(node));
+        self.lineage.review(self.nodes.ids().map(location).collect(), self.setup.redundancy);
     }
 
     /// `None` until round 0 has ended.

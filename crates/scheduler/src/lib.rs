@@ -23,7 +23,7 @@
 //! | `regions`, `stealing` | Each region's owner and helpers, and the copies of state that they need. |
 //! | `placement`, `assignment` | Which node runs which task next, and what it is told. |
 //! | `cores` | Which nodes borrow the cores of their host's idle nodes. |
-//! | `durability`, `garbage` | Second copies and the commit; and which files are deleted. |
+//! | `redundancy`, `durability`, `garbage` | Where copies go; those that are lacking, and the commit; and which files are deleted. |
 //!
 //! Every tuning number is in `policy`.
 
@@ -47,6 +47,7 @@ mod placement;
 mod policy;
 mod progress;
 pub mod protocol;
+mod redundancy;
 mod regions;
 mod schedule;
 mod stealing;
@@ -56,4 +57,5 @@ mod times;
 pub use history::History;
 pub use messages::{Action, Event, Failure, Member, Meters, OperationId, Setup, StoredFile};
 pub use progress::{Bottleneck, Progress};
+pub use redundancy::{Location, Redundancy};
 pub use schedule::Schedule;

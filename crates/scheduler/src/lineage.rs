@@ -7,6 +7,7 @@ use kestrel_task::{Dependencies, FileId, Graph, Input, Kind, Stage, TaskId};
 
 use crate::availability::{Availability, ReadableHosts};
 use crate::protocol::{NodeId, Receipt};
+use crate::redundancy::Redundancy;
 
 /// One output of one task, or a shard.
 #[derive(Clone, Debug, Default)]
@@ -165,13 +166,13 @@ impl Lineage {
     }
 
     /// Brings [`Self::availability`] up to date.
-    pub fn review(&mut self, hosts: ReadableHosts) {
+    pub fn review(&mut self, hosts: ReadableHosts, redundancy: Redundancy) {
         if self.availability.note_nodes(hosts) {
             Arc::clone(&self.graph).kinds().for_each(|kind| self.touch_all(kind));
         }
         let mut availability = std::mem::take(&mut self.availability);
         for id in std::mem::take(&mut self.touched) {
-            self.file(id).into_iter().for_each(|file| availability.note_file(id, file));
+            self.file(id).into_iter().for_each(|file| availability.note_file(id, file, redundancy));
         }
         self.availability = availability;
     }

@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 use crate::history::History;
 use crate::metrics::Fault;
 use crate::protocol::{Assignment, AttemptId, Receipt, Unfinished};
+use crate::redundancy::Redundancy;
 
 /// Numbers a store operation, which is a copy or a confirmation, so that its answer can be matched to it.
 pub type OperationId = u64;
@@ -33,6 +34,9 @@ pub struct Setup {
     /// read every shard, a shard's holders merely have it cached, and one copy of a result is enough.
     #[serde(default)]
     pub is_external: bool,
+    /// How far apart the copies of durable files must lie.
+    #[serde(default)]
+    pub redundancy: Redundancy,
     /// The last that an earlier coordinator published.
     #[serde(default)]
     pub history: History,
@@ -67,6 +71,12 @@ pub struct Member {
     pub name: String,
     /// Its machine. Nodes of one host are lost together, so two copies never share one.
     pub host: String,
+    /// See [`crate::Location::rack`].
+    #[serde(default)]
+    pub rack: String,
+    /// See [`crate::Location::copyset`].
+    #[serde(default)]
+    pub copyset: String,
     /// Where its store listens.
     pub address: String,
     /// Changes whenever the node restarts, and so may have lost what it had not synced.

@@ -9,6 +9,7 @@ use crate::policy::{
     NODES_PER_SLOW_NODE, PROBATION_SECONDS, SLOW_SPELL_SECONDS, UNHEALTHY_SPELL_SECONDS,
 };
 use crate::protocol::NodeId;
+use crate::redundancy::{Location, Redundancy};
 
 /// A spell of distrust that doubles each time, so that a passing fault costs little, and a lasting
 /// one is tried ever more rarely.
@@ -43,6 +44,8 @@ impl Penalty {
 pub struct Node {
     pub name: String,
     pub host: u32,
+    pub rack: u32,
+    copyset: u32,
     pub address: String,
     incarnation: u64,
     pub is_up: bool,
@@ -77,6 +80,9 @@ pub struct Nodes {
     all: Vec<Node>,
     ids: HashMap<String, NodeId>,
     hosts: HashMap<String, u32>,
+    racks: HashMap<String, u32>,
+    copysets: HashMap<String, u32>,
+    redundancy: Redundancy,
     /// By host, every node that has been up there.
     residents: Vec<Vec<NodeId>>,
     /// Pairs of (reader, holder) where the first could not reach the second.
@@ -104,7 +110,18 @@ impl std::ops::IndexMut<NodeId> for Nodes {
     }
 }
 
+/// The number of a name. Names are numbered as they are first met.
+fn intern(numbers: &mut HashMap<String, u32>, name: String) -> u32 {
+    let count = numbers.len() as u32;
+    *numbers.entry(name).or_insert(count)
+}
+
 impl Nodes {
+    /// Of a job that has heard of none yet.
+    pub fn new(redundancy: Redundancy) -> Nodes {
+        Nodes { redundancy, ..Nodes::default() }
+    }
+
     /// Nodes are numbered as they are first heard of.
     pub fn ids(&self) -> std::ops::Range<NodeId> {
         0..self.all.len() as NodeId
@@ -127,8 +144,9 @@ impl Nodes {
 
     /// Returns whether the node has restarted since it was last seen.
     pub fn mark_up(&mut self, id: NodeId, member: Member) -> bool {
-        let host_count = self.hosts.len() as u32;
-        let host = *self.hosts.entry(member.host).or_insert(host_count);
+        let host = intern(&mut self.hosts, member.host);
+        self[id].rack = intern(&mut self.racks, member.rack);
+        self[id].copyset = intern(&mut self.copysets, member.copyset);
         self.residents.resize(self.hosts.len(), Vec::new());
         if !self.residents[host as usize].contains(&id) {
             self.residents.iter_mut().for_each(|nodes| nodes.retain(|node| *node != id));
@@ -232,7 +250,7 @@ impl Nodes {
             self[reader].is_cut_off |=
                 self.is_readable(holder) && self.fetch_failures[&(reader, holder)].holds(self.now);
         }
-        if !self.span_hosts(self.ids().filter(|id| self.can_store(*id))) {
+        if !self.are_enough(self.ids().filter(|id| self.can_store(*id))) {
             self.all.iter_mut().for_each(|node| node.suspected = Penalty::default());
         }
         for id in self.ids() {
@@ -332,9 +350,14 @@ impl Nodes {
         self.residents.iter().map(Vec::len).max().unwrap_or(0)
     }
 
-    /// Whether `nodes` are on two hosts or more.
-    pub fn span_hosts(&self, nodes: impl IntoIterator<Item = NodeId>) -> bool {
-        let mut hosts = nodes.into_iter().map(|id| self[id].host);
-        hosts.next().is_some_and(|first| hosts.any(|host| host != first))
+    /// Where the node stands.
+    pub fn location(&self, id: NodeId) -> Location<u32> {
+        let Node { host, rack, copyset, .. } = self[id];
+        Location { host, rack, copyset }
+    }
+
+    /// Whether `nodes` span the hosts and racks that a durable file needs.
+    pub fn are_enough(&self, nodes: impl IntoIterator<Item = NodeId>) -> bool {
+        self.redundancy.is_met(nodes.into_iter().map(|id| self.location(id)))
     }
 }

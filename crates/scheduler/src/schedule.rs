@@ -380,9 +380,9 @@ impl Schedule {
         let cause = if !nodes.ids().any(|node| nodes.can_work(node)) {
             "no node is able to run tasks"
         } else if !self.job.setup.is_external
-            && !nodes.span_hosts(nodes.ids().filter(|node| nodes.can_store(*node)))
+            && !nodes.are_enough(nodes.ids().filter(|node| nodes.can_store(*node)))
         {
-            "results need two hosts, and only one is able to store them"
+            &format!("results need {}, and too few are able to store them", self.job.setup.redundancy)
         } else if self.job.needs.lost_shard.is_none() && self.job.needs.all().iter().any(|need| need.is_ready)
         {
             "a node cannot run its tasks, and the limit on replication has no room to move them"

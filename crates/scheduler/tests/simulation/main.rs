@@ -10,6 +10,7 @@ mod limit;
 mod machines;
 mod model;
 mod parts;
+mod racks;
 mod record;
 mod recorded;
 #[expect(dead_code, reason = "only the example `replay` prints all the figures")]

@@ -6,7 +6,7 @@ use std::time::Instant;
 use kestrel_scheduler::metrics::Report;
 use kestrel_scheduler::protocol::{AttemptId, Unfinished, path};
 use kestrel_scheduler::{
-    Action, Event, Failure, History, Member, Meters, Progress, Schedule, Setup, StoredFile,
+    Action, Event, Failure, History, Member, Meters, Progress, Redundancy, Schedule, Setup, StoredFile,
 };
 use kestrel_task::{FileId, JobSpec, Kind, Pace, Stage};
 
@@ -17,6 +17,7 @@ use crate::model::{Dice, Model};
 
 const REPAIR_SECONDS: f64 = 2.0;
 const STALL_SECONDS: f64 = 60.0;
+const COPYSET_HOSTS: usize = 4;
 const FOLDER: &str = "job";
 /// A made-up job that has outlived all its faults is waiting out a timer, so from this time on the ticks are long.
 const LONG_TICKS_FROM_SECONDS: f64 = 100.0;
@@ -53,8 +54,9 @@ pub struct World<'a> {
     pub machines: Machines,
     pub dice: Dice,
     pub timing: Timing,
-    /// Repair keeps a shard's copies in different racks, each of this many hosts in a row.
+    /// A rack is this many hosts in a row, and a copyset has one host of each of a few racks. With 1, none is named.
     rack_hosts: usize,
+    pub redundancy: Redundancy,
     pub now: f64,
     schedule: Option<Schedule>,
     /// Counts coordinators. A reply goes only to the one that asked.
@@ -119,6 +121,7 @@ impl<'a> World<'a> {
             dice: Dice(seed),
             timing: Timing::SMALL,
             rack_hosts,
+            redundancy: Redundancy { copies: 2, racks: rack_hosts.min(2) },
             now: 0.0,
             schedule: None,
             turn: 0,
@@ -418,9 +421,12 @@ impl<'a> World<'a> {
                 *heard_at = self.now;
                 if seen.replace(machine.incarnation) != Some(machine.incarnation) {
                     let (host, incarnation) = (format!("h{}", machine.host), machine.incarnation);
+                    let rack = if self.rack_hosts > 1 { machine.host / self.rack_hosts } else { 0 };
                     let member = Member {
                         name: name(node),
                         host,
+                        rack: format!("r{rack}"),
+                        copyset: format!("{}-{}", rack / COPYSET_HOSTS, machine.host % self.rack_hosts),
                         address: name(node),
                         incarnation,
                         works: !machine.has_no_worker,
@@ -479,6 +485,7 @@ impl<'a> World<'a> {
             poll_seconds: self.timing.poll_seconds,
             plan_only: false,
             is_external: false,
+            redundancy: self.redundancy,
             history: self.history.clone(),
             barren_turns: self.barren_turns,
             earlier_runs: self.earlier_runs.clone(),
@@ -556,7 +563,13 @@ impl<'a> World<'a> {
             };
             let holders = file.nodes.iter().map(|name| number(name)).filter(holds);
             let hosts: BTreeSet<_> = holders.map(|node| self.machines.all[node].host).collect();
-            assert!(hosts.len() >= 2, "{id} was committed with {} safe copies", hosts.len());
+            assert!(
+                hosts.len() >= self.redundancy.copies,
+                "{id} was committed with {} safe copies",
+                hosts.len()
+            );
+            let racks = BTreeSet::from_iter(hosts.iter().map(|host| host / self.rack_hosts));
+            assert!(racks.len() >= self.redundancy.racks, "{id} was committed in one rack");
         }
     }
 }

@@ -1,0 +1,60 @@
+//! Racks, copysets and the third copy. Each commit is also checked against the world's redundancy.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use kestrel_scheduler::Redundancy;
+use kestrel_task::{FileId, Kind};
+use rayon::prelude::*;
+
+use crate::faults::Trouble;
+use crate::forever;
+use crate::model::Model;
+use crate::world::World;
+
+const RACK_HOSTS: usize = 4;
+
+/// Four racks, and copysets with one host of each.
+fn racked(model: &Model, copies: usize) -> World<'_> {
+    let mut world = World::in_racks(model, 1, RACK_HOSTS, 0);
+    world.redundancy = Redundancy { copies, racks: 2 };
+    world
+}
+
+#[test]
+fn every_durable_file_lies_in_as_many_racks_as_it_has_copies_and_in_one_copyset() {
+    let model = Model::new(0, 16, 32, 32);
+    for copies in [2, 3] {
+        let mut world = racked(&model, copies);
+        world.run(&[]).unwrap();
+        let mut holders = BTreeMap::<FileId, Vec<usize>>::new();
+        for machine in &world.machines.all {
+            let durable = machine.disk.keys().filter(|id| id.kind.is_durable() && id.kind != Kind::Shard);
+            durable.for_each(|id| holders.entry(*id).or_default().push(machine.host));
+        }
+        assert!(holders.keys().any(|id| id.kind == Kind::Plan));
+        for (id, hosts) in holders {
+            let racks = BTreeSet::from_iter(hosts.iter().map(|host| host / RACK_HOSTS));
+            let copysets = BTreeSet::from_iter(hosts.iter().map(|host| host % RACK_HOSTS));
+            assert_eq!((racks.len(), copysets.len()), (copies, 1), "{id} is on {hosts:?}");
+        }
+    }
+}
+
+#[test]
+fn a_job_commits_whichever_rack_is_destroyed_in_whichever_round() {
+    let model = Model::new(0, 16, 32, 32);
+    (0..20usize).into_par_iter().for_each(|case| {
+        let (rack, mut world) = (case % 4, racked(&model, 2 + case % 2));
+        world.fault_round = (case / 4) as u8;
+        let hosts = rack * RACK_HOSTS..(rack + 1) * RACK_HOSTS;
+        world.run(&Vec::from_iter(hosts.map(|host| forever(Trouble::Destroy, host)))).unwrap();
+    });
+}
+
+#[test]
+fn a_job_does_not_commit_in_the_one_rack_that_is_left() {
+    let model = Model::new(0, 8, 16, 16);
+    let losses = Vec::from_iter((0..RACK_HOSTS).map(|host| forever(Trouble::Destroy, host)));
+    let failure = format!("{:?}", racked(&model, 2).run(&losses).unwrap_err());
+    assert!(failure.contains("results need two hosts in two racks"), "{failure}");
+}
