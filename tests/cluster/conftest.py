@@ -19,13 +19,13 @@ PATIENCE_SECONDS = 120
 
 
 class Rig:
-    def __init__(self, start, folder: Path, nodes: int, hosts: int | None, settings: dict):
+    def __init__(self, start, folder: Path, nodes: int, hosts: int | None, settings: dict, options=()):
         self.folder = folder
         self._failpoints = folder / "failpoints"
         self._failpoints.mkdir()
         quick = {"maintenance_seconds": 0.1, "repair_after_seconds": 0.5, "scrub_mib_per_second": 20}
         env = {"KESTREL_FAILPOINTS": str(self._failpoints)}
-        self.cluster = start(nodes, hosts, env=env, **quick | settings)
+        self.cluster = start(nodes, hosts, *options, env=env, **quick | settings)
         self.kestrel, self.config = self.cluster.kestrel, self.cluster.config
         self.client = kestrel.connect(self.cluster.file)
         self.etcd = etcd.connect(self.config).across_restores()
@@ -112,7 +112,9 @@ class Rig:
 
 @pytest.fixture
 def start_rig(start_cluster, tmp_path):
-    return lambda nodes, hosts=None, **settings: Rig(start_cluster, tmp_path, nodes, hosts, settings)
+    return lambda nodes, hosts=None, *options, **settings: Rig(
+        start_cluster, tmp_path, nodes, hosts, settings, options
+    )
 
 
 @pytest.fixture(scope="module")

@@ -7,7 +7,7 @@ from pathlib import Path
 
 from kestrel.cli.arguments import add_cluster_option, size
 from kestrel.core import extras
-from kestrel.errors import ConflictError, InputError
+from kestrel.errors import ConflictError
 
 DEFAULT_NODES = 3
 DEFAULT_MEMORY = 4 << 30
@@ -19,6 +19,7 @@ def register(commands) -> None:
     up.add_argument("dir", metavar="DIR", type=Path, help="holds its settings, data and logs")
     up.add_argument("--nodes", type=_count, metavar="N", help=f"(default: as before, or {DEFAULT_NODES})")
     up.add_argument("--hosts", type=_count, metavar="H", help="simulated hosts (default: one for each node)")
+    up.add_argument("--racks", type=_count, metavar="R", help="simulated racks, which take the hosts in turn")
     up.add_argument("--only", action="append", default=[], metavar="NODE", help="restart just this node")
     _add_layout_options(up, "an equal share, not enforced")
     up.set_defaults(run=_up)
@@ -32,7 +33,14 @@ def register(commands) -> None:
     )
     add = init.add_argument
     add("dir", metavar="DIR", type=Path, help="where to write them; copy it to every machine")
-    add("--host", nargs="+", action="extend", required=True, metavar="[NAME=]ADDRESS", help="the machines")
+    add(
+        "--host",
+        nargs="+",
+        action="extend",
+        required=True,
+        metavar="[NAME=]ADDRESS[@RACK]",
+        help="the machines",
+    )
     add("--nodes-per-host", type=_count, default=1, metavar="N", help="(default: %(default)s)")
     add("--data-dir", type=Path, default="/var/lib/kestrel", metavar="PATH", help="(default: %(default)s)")
     add("--port", type=_count, default=7400, help="the first port on each machine (default: %(default)s)")
@@ -81,6 +89,7 @@ def _add_layout_options(parser: argparse.ArgumentParser, default_cores: str) -> 
         metavar="SIZE",
         help="and its worker to this much (default: 4GiB, not enforced)",
     )
+    add("--copies", type=_count, metavar="2|3", help="how many hosts keep each file (default: 2)")
     add(
         "--etcd",
         action="append",
@@ -105,6 +114,7 @@ def _layout(arguments: argparse.Namespace, cores: int):
     named = [
         f"{name}={json.dumps(settings[name])}" for name in ("etcd_endpoints", "ray_address") if settings[name]
     ]
+    named += [f"copies={arguments.copies}"] if arguments.copies else []
     node_size = NodeSize(arguments.cores or cores, arguments.memory or DEFAULT_MEMORY)
     return node_size, settings | parse_settings([*named, *arguments.set])
 
@@ -123,10 +133,18 @@ def _up(arguments: argparse.Namespace) -> None:
             raise ConflictError(
                 f"{arguments.dir} holds a cluster of {nodes} nodes on {hosts} hosts: {remedy}"
             )
+        racks, copies = len(config.racks), config.settings.copies
+        if (arguments.racks or racks, arguments.copies or copies) != (racks, copies):
+            remedy = f"leave them out, or edit {config.path.name}"
+            raise ConflictError(
+                f"{arguments.dir} holds a cluster with --racks {racks} --copies {copies}: {remedy}"
+            )
     else:
         nodes = arguments.nodes or arguments.hosts or DEFAULT_NODES
         node_size, settings = _layout(arguments, max(1, len(os.sched_getaffinity(0)) // nodes))
-        config = layout.for_this_machine(arguments.dir, nodes, arguments.hosts or nodes, node_size, settings)
+        config = layout.for_this_machine(
+            arguments.dir, nodes, arguments.hosts or nodes, node_size, settings, arguments.racks or 1
+        )
         if not config.settings.etcd_endpoints:
             etcd_generation.found(config, config.control_hosts[0].name)
     local.up(config, arguments.only)
@@ -146,13 +164,9 @@ def _down(arguments: argparse.Namespace) -> None:
 def _init(arguments: argparse.Namespace) -> None:
     from kestrel.cluster.host import layout
 
-    addresses = {text.partition("=")[0]: text.rpartition("=")[2] for text in arguments.host}
-    if len(addresses) < len(arguments.host):
-        raise InputError("a host is named twice in --host: give each a name of its own")
+    hosts = [layout.Machine.parse(text) for text in arguments.host]
     node_size, settings = _layout(arguments, cores=1)
-    machines = layout.Machines(
-        addresses, arguments.nodes_per_host, arguments.port, arguments.data_dir.absolute()
-    )
+    machines = layout.Machines(hosts, arguments.nodes_per_host, arguments.port, arguments.data_dir.absolute())
     config = layout.for_machines(arguments.dir, machines, node_size, settings)
     last_port = max(host.worker_ports[1] for host in config.hosts.values())
     print(f"Wrote {config.path}: {len(config.nodes)} nodes, on ports {arguments.port} to {last_port}.")

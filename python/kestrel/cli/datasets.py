@@ -86,7 +86,9 @@ def _ingest(arguments) -> None:
         print(json.dumps({"dataset": arguments.dataset, **_fields(batch), "new": is_new}))
     else:
         verb = "added" if is_new else "already has"
-        print(f"{arguments.dataset}: {verb} batch {batch.name}, {batch.points:,} points, stored on two hosts")
+        print(
+            f"{arguments.dataset}: {verb} batch {batch.name}, {batch.points:,} points, stored on two hosts or more"
+        )
 
 
 def _list_datasets(arguments) -> None:

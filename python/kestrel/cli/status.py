@@ -2,6 +2,7 @@
 
 import argparse
 import json
+from collections.abc import Iterator
 
 from kestrel.cli.arguments import add_cluster_option
 from kestrel.cli.progress import describe_overrun, describe_wait
@@ -10,6 +11,7 @@ from kestrel.core.units import format_seconds
 #: In a larger cluster, the table has only the nodes that need attention.
 NODE_ROWS_MAX = 32
 FINISHED_JOBS_MAX = 5
+NAMES_MAX = 3
 ALARM_REMEDIES = {
     "NOSPACE": "its database is full. `kestrel etcd ctl defrag`, then `kestrel etcd ctl alarm disarm`",
     "CORRUPT": "its members differ. If one is down, start it and `kestrel etcd ctl alarm disarm`; if not, `kestrel restore` a backup",
@@ -41,6 +43,8 @@ def _run(arguments: argparse.Namespace) -> None:
 
 
 def _lines(state: dict):
+    from kestrel.cluster.redundancy import Redundancy
+
     nodes = state["nodes"]
     up, workers = (
         sum(node["state"] == "up" for node in nodes),
@@ -70,12 +74,18 @@ def _lines(state: dict):
         yield f"drain   {', '.join(draining)}"
     short = state["short_of_copies"]
     # Nothing says which files an orphan without a label should have.
-    all_is_well = "none is known to be short of a copy" if state["orphans"] else "every one is on two hosts"
+    all_is_well = (
+        "none is known to be short of a copy"
+        if state["orphans"]
+        else f"every one is on {Redundancy(**state['redundancy'])}"
+    )
     yield f"files   {f'{short:,} short of a copy' if short else all_is_well}"
     for owner in state["without_a_live_copy"]:
         yield f"        part of {owner} is on no host that is up"
     if count := len(state["orphans"]):
         yield f"        {count:,} folder{'s' * (count > 1)} unknown to the catalog, set aside: see `kestrel orphans`"
+    if len(state["racks"]) > 1:
+        yield from _rack_lines(state)
     if (age := state["oldest_scrub_seconds"]) is not None:
         oldest = next(node["name"] for node in nodes if node["scrub_age_seconds"] == age)
         yield f"scrub   the oldest check of a copy is at most {format_seconds(age)} old, on {oldest}"
@@ -96,6 +106,25 @@ def _lines(state: dict):
         yield ""
     for job in finished + active:
         yield from _job_lines(job)
+
+
+def _rack_lines(state: dict) -> Iterator[str]:
+    risks = []
+    for rack in state["racks"]:
+        if count := rack["files_only_here"]:
+            files = f"{count:,} file{'s' * (count > 1)}"
+            risks.append(f"losing {rack['name']} would lose {files}, of {_some(rack['would_lose'])}")
+        if rack["would_stop_etcd"]:
+            risks.append(f"losing {rack['name']} would stop etcd, whose members should be in three racks")
+    if stale := [host["name"] for host in state["hosts"] if host["has_old_rack"]]:
+        risks.append(f"not yet restarted with the rack that the cluster file names: {_some(stale)}")
+    yield f"racks   {len(state['racks'])}{'' if risks else ', and no file would be lost with any one'}"
+    yield from (f"        {risk}" for risk in risks)
+
+
+def _some(names: list[str]) -> str:
+    others = len(names) - NAMES_MAX
+    return ", ".join(names[:NAMES_MAX]) + (f" and {others:,} more" if others > 0 else "")
 
 
 def _job_lines(job: dict):

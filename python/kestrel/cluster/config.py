@@ -5,6 +5,7 @@ from __future__ import annotations
 import json
 import math
 import os
+import re
 import socket
 import tomllib
 from collections.abc import Iterable
@@ -24,10 +25,23 @@ HOST_PORTS = 6
 NODE_PORTS = 2
 #: The first hosts of the file may hold an etcd member or the Ray head. Three are members, and the rest spares.
 CONTROL_HOSTS = 5
+#: The hosts that share files. Fewer would make fewer pairs of hosts fatal, and leave fewer to repair a lost one.
+#: journal/racks.md has the figures.
+COPYSET_HOSTS = 4
 #: In a node's folder, the name of the catalog that its files belong to.
 CATALOG_ID_FILE = "catalog-id"
 #: What some settings were called in earlier releases, and are called now.
 FORMER_NAMES = {"upkeep_seconds": "maintenance_seconds"}
+#: These are left out of the file while they have these values, so that earlier releases can still read it.
+_UNWRITTEN = (("rack", ""), ("copies", 2))
+
+
+def check_name(name: object, of: str) -> None:
+    """Raises `ConfigError` unless `name` may name a host or a rack."""
+    if not isinstance(name, str):
+        raise ConfigError(f"{name!r} cannot name a {of}: write it in quotes")
+    if not re.fullmatch(r"[A-Za-z0-9][\w.-]{0,59}", name):
+        raise ConfigError(f"{name!r} cannot name a {of}: use up to 60 letters, digits, dots and dashes")
 
 
 @dataclass(frozen=True)
@@ -40,6 +54,8 @@ class Host:
     dir: Path
     #: The lowest and highest port of its Ray workers. (0, 0) lets the system choose.
     worker_ports: tuple[int, int] = (0, 0)
+    #: The rack or zone whose hosts may all be lost together. Either every host names one, or none does.
+    rack: str = ""
 
     etcd_port = property(lambda self: self.port + 1)
     etcd_peer_port = property(lambda self: self.port + 2)
@@ -93,6 +109,8 @@ class Settings:
     confine: bool = False
     #: Whether a host starts a node again when it dies.
     restart_nodes: bool = True
+    #: How many hosts keep each durable file: 2, or 3 to survive the loss of any two.
+    copies: int = 2
     #: A node that is silent for this long counts as dead.
     #: It must outlast the seconds for which a disk that is writing results can stall etcd.
     lease_seconds: int = 10
@@ -118,6 +136,8 @@ class Settings:
         for each in fields(self):
             if not isinstance(value := getattr(self, each.name), kinds[each.type]):
                 raise ConfigError(f"the setting {each.name} is {value!r}, and must be of type {each.type}")
+        if self.copies not in (2, 3):
+            raise ConfigError(f"copies is {self.copies}, and must be 2 or 3")
         if self.lease_seconds < 2:
             raise ConfigError("lease_seconds must be at least 2, the shortest that etcd grants")
         if not self.disk_stall_seconds >= 1:
@@ -132,6 +152,13 @@ class Config:
     settings: Settings
     hosts: dict[str, Host]
     nodes: dict[str, Node]
+
+    def __post_init__(self) -> None:
+        _check_racks(self.racks)
+        if self.settings.copies > max(2, len(self.hosts)):
+            raise ConfigError(
+                f"3 copies need 3 hosts, and the cluster has {len(self.hosts)}: add hosts, or keep 2 copies"
+            )
 
     @staticmethod
     def load(path: str | os.PathLike[str] | None = None) -> Config:
@@ -171,7 +198,8 @@ class Config:
             return str(value.relative_to(self.path.parent) if inside else value)
 
         values = {each.name: plain(getattr(record, each.name)) for each in fields(record)}
-        return [f"{name} = {json.dumps(value, ensure_ascii=False)}" for name, value in values.items()]
+        written = (item for item in values.items() if item not in _UNWRITTEN)
+        return [f"{name} = {json.dumps(value, ensure_ascii=False)}" for name, value in written]
 
     @cached_property
     def secrets(self) -> Secrets:
@@ -193,6 +221,16 @@ class Config:
     def control_hosts(self) -> list[Host]:
         """The hosts that may run an etcd member, Ray's head or the coordinator."""
         return list(self.hosts.values())[:CONTROL_HOSTS]
+
+    @property
+    def racks(self) -> dict[str, list[Host]]:
+        """The hosts of each rack, in the file's order. A cluster that names none has one, whose name is empty."""
+        return by_rack(self.hosts.values())
+
+    def copyset(self, host: str) -> str:
+        """The name of the host's copyset. Each rack's hosts are dealt out in turn, so a copyset spans many racks."""
+        in_turn = [each.name for hosts in self.racks.values() for each in hosts]
+        return str(in_turn.index(host) % max(1, len(in_turn) // COPYSET_HOSTS))
 
     @cached_property
     def oversubscription(self) -> float:
@@ -221,6 +259,29 @@ class Config:
         if name not in self.nodes:
             raise ConfigError(f"{self.path} has no node {name!r}; its first is {next(iter(self.nodes))!r}")
         return self.nodes[name]
+
+
+def by_rack(hosts: Iterable[Host]) -> dict[str, list[Host]]:
+    """Groups the hosts, and keeps their order."""
+    racks: dict[str, list[Host]] = {}
+    for host in hosts:
+        racks.setdefault(host.rack, []).append(host)
+    return racks
+
+
+def _check_racks(racks: dict[str, list[Host]]) -> None:
+    """A rack that goes by two names, or by none on some hosts, could be given every copy of a file."""
+    spellings: dict[str, str] = {}
+    for rack in (rack for rack in racks if rack != ""):
+        check_name(rack, "rack")
+        if (other := spellings.setdefault(rack.casefold(), rack)) != rack:
+            raise ConfigError(
+                f"the racks {other!r} and {rack!r} differ only in case: spell each rack one way"
+            )
+    if spellings and "" in racks:
+        raise ConfigError(
+            f"{racks[''][0].name} has no rack, though other hosts do: name every host's, or none"
+        )
 
 
 def _parse(path: Path, top: dict) -> Config:

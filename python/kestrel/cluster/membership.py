@@ -118,6 +118,11 @@ class Membership:
         self._mirror.close()
 
 
+def present(nodes: Iterable[str], members: Mapping[str, Member]) -> list[Member]:
+    """Those of `nodes` that are up, in their order."""
+    return [members[node] for node in nodes if node in members]
+
+
 def hosts_of(nodes: Collection[str], members: Mapping[str, Member]) -> set[str]:
     """The hosts of those of `nodes` that are up."""
     return {members[node].host for node in nodes if node in members}

@@ -18,7 +18,8 @@ from kestrel.cluster.config import Config, Node
 from kestrel.cluster.etcd import Etcd
 from kestrel.cluster.host import status
 from kestrel.cluster.processes import ProcessRegistry
-from kestrel.cluster.repair import inventory
+from kestrel.cluster.redundancy import Redundancy
+from kestrel.cluster.repair import exposure, inventory
 from kestrel.cluster.repair.health import files_on_disks, short_of_copies, silent_members
 from kestrel.cluster.repair.orphan_copies import lone_files
 from kestrel.cluster.restore import orphans
@@ -47,12 +48,20 @@ def cluster_state(config: Config, etcd: Etcd) -> dict:
         node["scrub_age_seconds"] = inventory.scrub_age_seconds(inventories, node["name"])
         if node["name"] in silent:
             node["state"] = "silent"
+    answering = {name: member for name, member in members.items() if name not in silent}
     # In this order, so that an orphan that is adopted meanwhile is counted by one of them.
-    lone = lone_files(client, etcd, {name: member for name, member in members.items() if name not in silent})
-    short = short_of_copies(etcd, members, silent, files_on_disks(config, etcd, inventories))
+    lone = lone_files(client, etcd, answering)
+    files = files_on_disks(config, etcd, inventories)
+    short = short_of_copies(etcd, members, silent, files)
+    rack_of = {m.host: m.rack for m in members.values()} | {
+        h["name"]: h["rack"] or "" for h in state["hosts"]
+    }
+    voters = [member["host"] for member in state["etcd"] if member["voter"]]
     scrub_ages = (node["scrub_age_seconds"] for node in state["nodes"])
     return state | {
         "oldest_scrub_seconds": max((age for age in scrub_ages if age is not None), default=None),
+        "redundancy": Redundancy.of(members.values())._asdict(),
+        "racks": exposure.by_rack(rack_of, answering, files, voters),
         "short_of_copies": len(short) + len(lone),
         "without_a_live_copy": sorted({file.owner for file in short if not file.live}),
         "orphans": orphans.folders(etcd),
@@ -130,8 +139,11 @@ def cluster_metrics(config: Config, etcd: Etcd) -> str:
     failing = sum(node["state"] == "failing" for node in state["nodes"])
     page.add("nodes_failing", "Nodes that run, but whose disks have failed.", failing)
     page.add(
-        "files_short_of_copies", "Durable files that fewer than two hosts serve.", state["short_of_copies"]
+        "files_short_of_copies", "Durable files that too few hosts or racks serve.", state["short_of_copies"]
     )
+    for rack in state["racks"]:
+        meaning = "Durable files that would be lost with the rack."
+        page.add("files_in_one_rack", meaning, rack["files_only_here"], rack=rack["name"])
     page.add(
         "unreadable",
         "Batches and results with a file that no host serves.",

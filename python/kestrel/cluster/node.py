@@ -138,6 +138,8 @@ class NodeProcess:
             self._set_serving(True)
             record = {"host": node.host, "endpoint": node.endpoint, "pid": os.getpid(), "dir": str(node.dir)}
             record |= {"cores": node.cores, "memory": node.memory, "config": str(config.path)}
+            record |= {"rack": config.hosts[node.host].rack, "copyset": config.copyset(node.host)}
+            record |= {"copies": config.settings.copies, "copy_racks": min(len(config.racks), 2)}
             # The lease shows that this is still the catalog to which the node has reported its orphans.
             joins = [Put(NODES + node.name, record, context.session.id), Delete(keys.unheard(node.name))]
             same_era = (

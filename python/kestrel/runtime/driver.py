@@ -193,6 +193,7 @@ class Driver:
             if old.get(name) != live:
                 member, works = live.member, live.actor is not None and name not in self._excluded.tasks
                 place = {"name": name, "host": member.host, "address": member.endpoint}
+                place |= {"rack": member.rack, "copyset": member.copyset}
                 duties = {"works": works, "stores": name not in self._excluded.files}
                 events.append({"up": {**place, "incarnation": member.incarnation, **duties}})
         return [json.dumps(event) for event in events]

@@ -24,6 +24,17 @@ class Member(NamedTuple):
     #: The name of its warm actor in Ray, never used twice. Empty while it has none.
     worker: str
     worker_pid: int
+    #: Empty in a cluster that names no racks.
+    rack: str = ""
+    copyset: str = ""
+    #: The hosts, and the racks among them, that its cluster file asks to hold each durable file.
+    copies: int = 2
+    copy_racks: int = 1
+
+    @property
+    def location(self) -> tuple[str, str, str]:
+        """As the rule of where copies go names it."""
+        return self.host, self.rack, self.copyset
 
     @property
     def peer(self) -> tuple[str, str]:

@@ -23,6 +23,7 @@ from kestrel.cluster.repair import health
 
 from tests.cluster.catalog.stored.make import OPTIONS, table
 from tests.cluster.conftest import Rig
+from tests.cluster.repair.test_racks import is_spread, name_racks
 from tests.cluster.restore.test_own_etcd_restore import OwnEtcd
 from tests.conftest import Cluster, _stop
 
@@ -35,6 +36,7 @@ class Stored:
             archive.extractall(folder, filter="data")
         self.folder, self.listed = folder, json.loads((folder / "listed.json").read_text())
         self.cluster = Cluster(folder / "cluster", {"XDG_STATE_HOME": str(folder / "state")})
+        self.release = release
         self.kestrel = self.cluster.kestrel
 
         first, text = reserve_ports(BLOCK, self.cluster.dir), self.cluster.file.read_text()
@@ -120,6 +122,19 @@ def test_it_opens_whole_and_takes_new_work(stored):
     check_the_unfinished_jobs(stored)
     check_the_orphan(stored)
     check_new_batches_and_jobs(stored)
+    if stored.release == "08b52fe":
+        check_that_it_spreads_over_racks(stored)
+
+
+def check_that_it_spreads_over_racks(stored):
+    stored.cluster.down()
+    name_racks(stored.cluster.config, "aab")
+    config = stored.cluster.config
+    assert not is_spread(config, "files/*/*.parquet")
+    stored.cluster.up()
+    stored.cluster.wait_for(lambda status: not status["short_of_copies"])
+    assert is_spread(config, "files/*/*.parquet")
+    Rig.until(lambda: is_spread(config, "labels/*.json"))
 
 
 def check_the_format(stored):

@@ -35,6 +35,15 @@ class CopyList:
     def __str__(self) -> str:
         return self.file.path(self.folder)
 
+    @property
+    def checksum(self) -> str:
+        """What every copy must match."""
+        return self.file.checksum
+
+    def prepare(self, target: Member) -> bool:
+        """Whether the node may take a copy. It may have been drained since the caller last looked."""
+        return not self.etcd.get(keys.draining(target.name), fast=True)
+
     def add(self, holder: Member, *conditions: Clause) -> None:
         """Lists a new copy. `holder` is the node as it was before it confirmed that copy."""
         node = holder.name

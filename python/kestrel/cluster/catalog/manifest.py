@@ -11,9 +11,6 @@ from kestrel.cluster import schema
 from kestrel.cluster.errors import Garbled
 from kestrel.errors import KestrelError
 
-#: Copies of every durable file, each on a host of its own.
-COPY_COUNT = 2
-
 FORMAT_VERSION = 1
 #: What an error calls a record whose key is not at hand.
 _UNNAMED = "of a batch, a result or their files"

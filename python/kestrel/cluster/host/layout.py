@@ -6,16 +6,27 @@ import fcntl
 import json
 import os
 import random
-import re
 import socket
 from dataclasses import dataclass, fields
+from itertools import zip_longest
 from pathlib import Path
 
-from kestrel.cluster.config import FORMER_NAMES, HOST_PORTS, NODE_PORTS, Config, Host, Node, Settings
+from kestrel.cluster.config import (
+    CONTROL_HOSTS,
+    FORMER_NAMES,
+    HOST_PORTS,
+    NODE_PORTS,
+    Config,
+    Host,
+    Node,
+    Settings,
+    by_rack,
+    check_name,
+)
 from kestrel.cluster.errors import ConfigError
 from kestrel.cluster.host import credentials
 from kestrel.cluster.processes import private_folder
-from kestrel.errors import ConflictError
+from kestrel.errors import ConflictError, InputError
 
 #: Clusters on one machine take whole blocks of ports, above Ray's usual ones and below the system's.
 BLOCK = 64
@@ -31,11 +42,32 @@ class NodeSize:
 
 
 @dataclass(frozen=True)
+class Machine:
+    """One value of `--host`."""
+
+    name: str
+    address: str
+    rack: str
+
+    @staticmethod
+    def parse(text: str) -> Machine:
+        """From [NAME=]ADDRESS[@RACK]."""
+        host, has_rack, rack = text.partition("@")
+        machine = Machine(host.partition("=")[0], host.rpartition("=")[2], rack)
+        check_name(machine.name, "host")
+        if has_rack:
+            check_name(rack, "rack")
+        if not machine.address:
+            raise ConfigError(f"{text!r} has no address: write [NAME=]ADDRESS[@RACK]")
+        return machine
+
+
+@dataclass(frozen=True)
 class Machines:
     """The hosts that `kestrel init` is told of, and where their nodes listen and keep data."""
 
-    #: By the host's name. Hosts that share an address get ports of their own.
-    addresses: dict[str, str]
+    #: Those that share an address get ports of their own.
+    hosts: list[Machine]
     nodes_each: int
     first_port: int
     data: Path
@@ -73,44 +105,54 @@ def _write(config: Config) -> Config:
 
 def for_machines(folder: Path, machines: Machines, size: NodeSize, settings: dict) -> Config:
     """Writes the settings and secrets of a new cluster on separate machines into `folder`."""
-    addresses, nodes_per_host, port, data = (
-        machines.addresses,
-        machines.nodes_each,
-        machines.first_port,
-        machines.data,
-    )
     path = folder.absolute() / "cluster.toml"
+    hosts, nodes = _lay_out(machines, size)
     if path.exists():
         raise ConflictError(f"{path} exists: edit it, or choose another folder")
-    hosts, nodes, next_port = {}, {}, {}
-    for name, address in addresses.items():
-        if not re.fullmatch(r"[A-Za-z0-9][\w.-]{0,59}", name):
-            raise ConfigError(f"{name!r} cannot name a host: use up to 60 letters, digits, dots and dashes")
-        # Ray listens on all of a machine's addresses, so two on loopback cannot share a port.
-        machine = "loopback" if address.startswith("127.") else address
-        first = next_port.get(machine, port)
-        workers = first + HOST_PORTS + NODE_PORTS * nodes_per_host
-        next_port[machine] = workers + 4 * nodes_per_host + 16
-        hosts[name] = Host(name, address, first, data / name, (workers, next_port[machine] - 1))
-        for index in range(nodes_per_host):
+    # The first hosts of the file hold etcd, so they are taken from each rack in turn.
+    in_turn = [host for row in zip_longest(*by_rack(hosts.values()).values()) for host in row if host]
+    control_hosts = {host.name: host for host in in_turn[:CONTROL_HOSTS]}
+    return _write(Config(path, _settings(settings), control_hosts | hosts, nodes))
+
+
+def _lay_out(machines: Machines, size: NodeSize) -> tuple[dict[str, Host], dict[str, Node]]:
+    hosts: dict[str, Host] = {}
+    nodes: dict[str, Node] = {}
+    next_port: dict[str, int] = {}
+    for machine in machines.hosts:
+        name, address, data = machine.name, machine.address, machines.data
+        if name in hosts:
+            raise InputError("a host is named twice in --host: give each a name of its own")
+        first = next_port.get(_port_space(address), machines.first_port)
+        workers = first + HOST_PORTS + NODE_PORTS * machines.nodes_each
+        end = next_port[_port_space(address)] = workers + 4 * machines.nodes_each + 16
+        hosts[name] = Host(name, address, first, data / name, (workers, end - 1), machine.rack)
+        for index in range(machines.nodes_each):
             node, node_port = f"{name}-{index}", first + HOST_PORTS + NODE_PORTS * index
             nodes[node] = Node(node, name, address, node_port, data / node, size.cores, size.memory)
-    return _write(Config(path, _settings(settings), hosts, nodes))
+    return hosts, nodes
+
+
+def _port_space(address: str) -> str:
+    """Ray listens on all of a machine's addresses, so two on loopback cannot share a port."""
+    return "loopback" if address.startswith("127.") else address
 
 
 def for_this_machine(
-    folder: Path, node_count: int, host_count: int, size: NodeSize, settings: dict
+    folder: Path, node_count: int, host_count: int, size: NodeSize, settings: dict, rack_count: int = 1
 ) -> Config:
     """Writes the settings and secrets of a new cluster whose hosts are all this machine, on free ports."""
     if not 1 <= host_count <= node_count:
         raise ConfigError(f"{node_count} nodes cannot fill {host_count} hosts: each needs at least one")
+    if rack_count > host_count:
+        raise ConfigError(f"{host_count} hosts cannot fill {rack_count} racks: each needs at least one")
     folder = folder.absolute()
     path = folder / "cluster.toml"
     port = reserve_ports(HOST_PORTS * host_count + NODE_PORTS * node_count, folder)
     hosts, nodes = {}, {}
     for index in range(host_count):
-        name = f"host{index}"
-        hosts[name] = Host(name, "127.0.0.1", port + HOST_PORTS * index, folder / name)
+        name, rack = f"host{index}", f"rack{index % rack_count}" if rack_count > 1 else ""
+        hosts[name] = Host(name, "127.0.0.1", port + HOST_PORTS * index, folder / name, rack=rack)
     for index in range(node_count):
         name, node_port = f"node{index}", port + HOST_PORTS * host_count + NODE_PORTS * index
         host = f"host{index % host_count}"

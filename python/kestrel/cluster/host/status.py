@@ -21,11 +21,12 @@ _MEMBER_PATIENCE_SECONDS = 3.0
 def describe(config: Config, etcd: Etcd, nodes: dict[str, Member], failing: dict[str, FailingNode]) -> dict:
     """The pids of supervisors, raylets and etcd are known only for the hosts of this machine."""
     head = etcd.get(HEAD_KEY, fast=True)
+    racks = {member.host: member.rack for member in nodes.values()}
     return {
         "nodes": [
             _node(config, name, nodes.get(name), failing.get(name)) for name in {**config.nodes, **nodes}
         ],
-        "hosts": [_host(ProcessRegistry(config, name)) for name in config.hosts],
+        "hosts": [_host(ProcessRegistry(config, name), racks.get(name)) for name in config.hosts],
         "ray": {
             "head": head and head.value["host"],
             "address": head and head.value["address"],
@@ -56,7 +57,8 @@ def _pid(registry: ProcessRegistry, name: str) -> int | None:
     return process and process.pid
 
 
-def _host(registry: ProcessRegistry) -> dict:
+def _host(registry: ProcessRegistry, running_rack: str | None) -> dict:
+    """`running_rack` is what its nodes read as they started. None if it has no node up."""
     pids = {
         "pid": _pid(registry, "supervisor"),
         "raylet_pid": _pid(registry, "raylet"),
@@ -66,6 +68,8 @@ def _host(registry: ProcessRegistry) -> dict:
         "name": registry.host.name,
         "address": registry.host.address,
         "dir": str(registry.host.dir),
+        "rack": registry.host.rack or running_rack or None,
+        "has_old_rack": bool(registry.host.rack) and running_rack not in (None, registry.host.rack),
         **pids,
     }
 

@@ -21,7 +21,7 @@ from kestrel.cluster.errors import Garbled
 from kestrel.cluster.etcd import Entry, Leadership, Mirror, campaign
 from kestrel.cluster.jobs.execution import Execution
 from kestrel.cluster.jobs.standby import stand_by
-from kestrel.cluster.membership import Membership
+from kestrel.cluster.membership import HEAD_KEY, Membership
 from kestrel.errors import KestrelError, UnavailableError
 from kestrel.runtime.failure_detector import FailureDetector
 
@@ -31,6 +31,8 @@ log = logging.getLogger(__name__)
 _CUT_OFF_SECONDS = 8.0
 #: The nodes of a coordinator's host share its faults, so other hosts get this long to succeed it.
 _HOLD_BACK_SECONDS = 1.0
+#: One host's loss should not take both Ray's head and the coordinator, so other hosts get this long to take the seat.
+_BESIDE_THE_HEAD_SECONDS = 3.0
 
 
 def serve(context: Context) -> None:
@@ -42,13 +44,19 @@ def serve(context: Context) -> None:
     elected = threading.Event()
     mates = {node.name for node in context.config.nodes_on(context.node.host)}
 
+    # A worker ends with its head, so this cannot change under it. Of two hosts, each must be able to succeed the other.
+    head = context.etcd.get(HEAD_KEY, fast=True)
+    is_beside_the_head = head and head.value["host"] == context.node.host and len(context.config.hosts) > 2
+    handicap = _BESIDE_THE_HEAD_SECONDS if is_beside_the_head else 0.0
+
     def hold_back(former: dict) -> float:
-        return _HOLD_BACK_SECONDS if former["node"] in mates else 0.0
+        return handicap + (_HOLD_BACK_SECONDS if former["node"] in mates else 0.0)
 
     # One for each control host is enough.
     if context.node == context.config.nodes_on(context.node.host)[0]:
         threading.Thread(target=stand_by, args=(context, elected), name="standby", daemon=True).start()
     try:
+        context.stop.wait(handicap)
         leadership = campaign(context.session, COORDINATOR, candidate, context.stop, hold_back)
     finally:
         elected.set()

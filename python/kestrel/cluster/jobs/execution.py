@@ -13,6 +13,7 @@ from dataclasses import replace
 from functools import partial
 
 from kestrel import _native
+from kestrel.cluster import membership
 from kestrel.cluster.catalog import catalog, records
 from kestrel.cluster.catalog.manifest import DurableFile, Result, Snapshot
 from kestrel.cluster.catalog.records import Job
@@ -25,6 +26,7 @@ from kestrel.cluster.jobs.commit import commit_writes, have_vanished, wait_at_th
 from kestrel.cluster.jobs.progress import Publisher
 from kestrel.cluster.jobs.repeated_keys import TurnEnded, refuse_repeated_keys
 from kestrel.cluster.membership import is_unchanged
+from kestrel.cluster.redundancy import Redundancy
 from kestrel.cluster.restore import completeness, labels
 from kestrel.errors import JobFailedError
 from kestrel.runtime.driver import (
@@ -198,6 +200,7 @@ class Execution:
             "first_attempt": revision * ATTEMPTS_PER_TURN,
             "stall_seconds": self._context.config.settings.stall_seconds,
             "plan_only": False,
+            "redundancy": Redundancy.of(membership.members(self._etcd).values())._asdict(),
         }
 
     def _take_over(self, driver: Driver, job: Job, earlier: dict) -> bool:
@@ -227,7 +230,7 @@ class Execution:
         driver.tell("shards-located", [shard.file.nodes for shard in shards])
 
     def _commit(self, job: Job, snapshot: Snapshot, driver: Driver) -> None:
-        """The one step that makes a result exist. The schedule has confirmed each file on two live hosts.
+        """The one step that makes a result exist. The schedule has confirmed each file on enough live hosts and racks.
 
         If a holder has left or restarted since, etcd refuses, and if one has lost a file, it is not asked. The job
         is then still running, so the coordinator takes it up again, and makes the missing copies.

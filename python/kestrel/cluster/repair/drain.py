@@ -1,7 +1,6 @@
 """Emptying a node, so that it can be switched off without leaving any file short."""
 
 import contextlib
-import random
 import time
 from collections.abc import Callable, Iterable
 
@@ -9,11 +8,12 @@ from kestrel import _native
 from kestrel.cluster import membership
 from kestrel.cluster.catalog import catalog, keys
 from kestrel.cluster.catalog.copies import CopyList, Overtaken
-from kestrel.cluster.catalog.manifest import COPY_COUNT, DurableFile
+from kestrel.cluster.catalog.manifest import DurableFile
 from kestrel.cluster.config import Config
 from kestrel.cluster.etcd import Absent, Delete, Entry, Etcd, Get, Modified, Put, Unchanged
 from kestrel.cluster.failures import is_loss
-from kestrel.cluster.membership import NODES_ASKED_AT_ONCE
+from kestrel.cluster.membership import NODES_ASKED_AT_ONCE, present
+from kestrel.cluster.redundancy import Redundancy
 from kestrel.cluster.repair import health, inventory
 from kestrel.cluster.restore import orphans, write_offs
 from kestrel.core.parallel import in_parallel
@@ -24,7 +24,7 @@ _Members = dict[str, Member]
 _OPEN_FOLDERS = Get(keys.WRITING, prefix=True, keys_only=True)
 #: The nodes may have other files to repair first, so the wait for one to move is this many times `stall_seconds`.
 _STALLS_MAX = 10
-#: In one pass, how many nodes are offered a file, and how often its list may change meanwhile.
+#: In one pass, how often a file's list may change while it is being copied.
 _ATTEMPTS = 3
 _UNREADABLE = (
     "too few of them answer and can read it. Start, mend or reach those nodes, and drain it again; "
@@ -52,14 +52,14 @@ def drain(config: Config, etcd: Etcd, node: str, progress: Callable[[int], None]
         (opened,) = etcd.txn(then=[_OPEN_FOLDERS]).reads
         under_way &= {entry.key for entry in opened}
         try:
-            staying = _staying(etcd, node)
+            staying, redundancy = _staying(etcd, node)
         except _TooFewHosts:
             if mark.created == mark.modified:  # No other drain of this node has been promised anything.
                 etcd.txn([Modified(mark.key, mark.modified)], [Delete(mark.key)], idempotent=True)
             raise
         held = _held(config, etcd, node)
-        short = [each for each in held if len(membership.hosts_of(each[2].nodes, staying)) < COPY_COUNT]
-        unproven = [] if short or under_way else others.unproven(held, staying)
+        short = [each for each in held if not redundancy.is_met(present(each[2].nodes, staying))]
+        unproven = [] if short or under_way else others.unproven(held, staying, redundancy)
         members = membership.members(etcd)
         for_holders.check(unproven + [each for each in short if members.keys().isdisjoint(each[2].nodes)])
         for_takers.check(short)
@@ -78,7 +78,7 @@ def undrain(config: Config, etcd: Etcd, node: str) -> None:
 
 
 class _TooFewHosts(UnavailableError):
-    """Without the node, two copies would have nowhere to go."""
+    """Without the node, some copy would have nowhere to go."""
 
 
 class _OtherCopies:
@@ -95,17 +95,17 @@ class _OtherCopies:
         self._silent: set[str] = set()
         self._refusing: set[str] = set()
 
-    def unproven(self, files: health.Files, staying: _Members) -> health.Files:
-        """Those that are not shown to be good on two of the hosts that stay."""
+    def unproven(self, files: health.Files, staying: _Members, redundancy: Redundancy) -> health.Files:
+        """Those that are not shown to be good on enough of the hosts that stay."""
         self._silent, self._refusing = set(), set()
 
         def is_proven(each: tuple[str, str, DurableFile]) -> bool:
             folder, _, file = each
-            if _is_enough(self._readers(file.nodes, folder, file, staying)):
+            if redundancy.is_met(self._readers(file.nodes, folder, file, staying)):
                 return True
             for _ in range(_ATTEMPTS):
                 with contextlib.suppress(Overtaken):
-                    return self._add_a_copy(CopyList.read(self._etcd, folder, file), staying)
+                    return self._add_a_copy(CopyList.read(self._etcd, folder, file), staying, redundancy)
             return False
 
         verdicts = in_parallel(is_proven, files, NODES_ASKED_AT_ONCE)
@@ -130,16 +130,13 @@ class _OtherCopies:
                     self._silent.add(member.name)
         return copy in self._good
 
-    def _add_a_copy(self, listed: CopyList, staying: _Members) -> bool:
-        """Has another host fetch the file from a good copy. Returns whether two hosts then have one."""
+    def _add_a_copy(self, listed: CopyList, staying: _Members, redundancy: Redundancy) -> bool:
+        """Has another host fetch the file from a good copy. Returns whether enough hosts then have one."""
         good = self._readers(listed.copies.nodes, listed.folder, listed.file, staying)
-        if not good or _is_enough(good):
+        if not good or redundancy.is_met(good):
             return bool(good)
         barred = {*listed.copies.nodes, *listed.copies.leaving} | self._silent | self._refusing
-        targets = [
-            member for member in staying.values() if member.name not in barred and member.host != good[0].host
-        ]
-        for target in random.sample(targets, min(len(targets), _ATTEMPTS)):
+        for target in redundancy.shortlist(good, present(staying.keys() - barred, staying)):
             if self._etcd.get(mark := keys.draining(target.name), fast=True):
                 continue  # It was drained after this pass began.
             try:
@@ -150,12 +147,8 @@ class _OtherCopies:
             # A drain of the target that began before this write might not see the copy.
             listed.add(target, Absent(mark))
             self._good.add((target.name, target.incarnation, str(listed)))
-            return _is_enough([*good, target])
+            return redundancy.is_met([*good, target])
         return False
-
-
-def _is_enough(holders: list[Member]) -> bool:
-    return len({member.host for member in holders}) >= COPY_COUNT
 
 
 class _Patience:
@@ -233,9 +226,15 @@ def _check_no_orphans(etcd: Etcd, node: str) -> None:
         )
 
 
-def _staying(etcd: Etcd, node: str) -> _Members:
-    leaving = catalog.draining(etcd) | {node}
-    staying = {name: member for name, member in membership.members(etcd).items() if name not in leaving}
-    if (hosts := len(membership.hosts_of(staying, staying))) < COPY_COUNT:
-        raise _TooFewHosts(f"without {node}, {hosts} hosts are up, and two copies need two; add a host first")
-    return staying
+def _staying(etcd: Etcd, node: str) -> tuple[_Members, Redundancy]:
+    leaving, members = catalog.draining(etcd) | {node}, membership.members(etcd)
+    staying = {name: member for name, member in members.items() if name not in leaving}
+    if not (redundancy := Redundancy.of(members.values())).is_met(staying.values()):
+        lacking, copies = (
+            redundancy.next_holder(staying.values()),
+            "two" if redundancy.copies == 2 else "three",
+        )
+        raise _TooFewHosts(
+            f"without {node}, no {lacking} is up, and {copies} copies need {redundancy}; add one first"
+        )
+    return staying, redundancy

@@ -5,10 +5,11 @@ from typing import NamedTuple
 
 from kestrel import _native
 from kestrel.cluster.catalog import catalog, datasets, keys
-from kestrel.cluster.catalog.manifest import COPY_COUNT, DurableFile, Manifest, with_current_copies
+from kestrel.cluster.catalog.manifest import DurableFile, Manifest, with_current_copies
 from kestrel.cluster.config import Config
 from kestrel.cluster.etcd import Entry, Etcd, Get
-from kestrel.cluster.membership import hosts_of
+from kestrel.cluster.membership import hosts_of, present
+from kestrel.cluster.redundancy import Redundancy
 from kestrel.cluster.repair import inventory
 from kestrel.runtime.member import Member
 
@@ -19,7 +20,7 @@ Files = list[tuple[str, str, DurableFile]]
 
 
 class ShortFile(NamedTuple):
-    """A durable file that is served by fewer hosts than it should be."""
+    """A durable file that is served by fewer hosts or racks than it should be."""
 
     folder: str
     name: str
@@ -83,10 +84,11 @@ def short_of_copies(
     """
     files = list(all_files(etcd)) if files is None else files
     answering = {name: member for name, member in members.items() if name not in silent}
+    redundancy = Redundancy.of(members.values())
     return [
         ShortFile(folder, file.name, owner, len(hosts_of(file.nodes, members)))
         for folder, owner, file in without_the_spent(etcd, members, files)
-        if len(hosts_of(file.nodes, answering)) < COPY_COUNT
+        if not redundancy.is_met(present(file.nodes, answering))
     ]
 
 

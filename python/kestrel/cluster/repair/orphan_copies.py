@@ -1,4 +1,4 @@
-"""Keeps the files of orphans on two hosts until a person adopts or discards them.
+"""Keeps the files of orphans on enough hosts and racks until a person adopts or discards them.
 
 The catalog has no list of their copies, so the disks are asked. Each node scrubs its own: the store sets a corrupt one
 aside, and the node's report names any that it cannot read. Here copies are only ever added, and the collector keeps
@@ -7,7 +7,6 @@ them as it keeps the first ones, since they get the same label and mark. Repair 
 
 import contextlib
 import logging
-import random
 import time
 from collections import defaultdict
 from collections.abc import Callable, Mapping
@@ -16,10 +15,11 @@ from typing import NamedTuple
 
 from kestrel import _native
 from kestrel.cluster.catalog import catalog, keys
-from kestrel.cluster.catalog.manifest import COPY_COUNT, Manifest
+from kestrel.cluster.catalog.manifest import Copies, Manifest
 from kestrel.cluster.config import Config
 from kestrel.cluster.etcd import Entry, Etcd, Get
 from kestrel.cluster.membership import NODES_ASKED_AT_ONCE
+from kestrel.cluster.redundancy import Redundancy
 from kestrel.cluster.repair.repair import Repair
 from kestrel.cluster.restore import labels, orphans
 from kestrel.core.parallel import in_parallel
@@ -36,7 +36,7 @@ _ABSENCE_SECONDS_MIN = 300.0
 
 
 class LoneFile(NamedTuple):
-    """A file of an orphan that at most one host has shown."""
+    """A file of an orphan that too few hosts or racks have shown."""
 
     folder: str
     path: str
@@ -49,10 +49,10 @@ class LoneFile(NamedTuple):
 
 
 class _LoneLabel(NamedTuple):
-    """An orphan whose label or mark at most one host has. Only the disks' would outlast another restore."""
+    """An orphan whose label or mark too few hosts or racks have. Only the disks' would outlast another restore."""
 
     folder: str
-    #: The holders of the orphan that lack one or the other.
+    #: A few holders of the orphan that lack one or the other.
     targets: list[Member]
     is_sure: bool = True
 
@@ -98,11 +98,11 @@ def lone_files(client: _native.StoreClient, etcd: Etcd, members: Mapping[str, Me
                 unreadable[file.name].append(node)
             else:
                 held[file.name, file.checksum].append(members[node])
-    lone = []
+    lone, redundancy = [], Redundancy.of(members.values())
     for folder, path, checksum in sorted(wanted):
         holders = held[path, checksum]
         is_known = holders or unreadable[path] or folder in in_doubt
-        if is_known and len({member.host for member in holders}) < COPY_COUNT:
+        if is_known and not redundancy.is_met(holders):
             lone.append(LoneFile(folder, path, checksum, holders, folder not in unanswered, unreadable[path]))
     return lone
 
@@ -118,12 +118,12 @@ def _lone_labels(shares: list[Entry], labelled: set[str], members: Mapping[str, 
         if node in members:
             has_label = folder not in labelled or share["labelled"]
             holders[folder][members[node]] = has_label and (folder not in sealed or share.get("sealed"))
-    lone = []
+    lone, redundancy = [], Redundancy.of(members.values())
     for folder, has_both in holders.items():
-        hosts = {member.host for member in has_both if has_both[member]}
-        others = {member.host: member for member in sorted(has_both) if member.host not in hosts}
-        if len(hosts) < COPY_COUNT and others:
-            lone.append(_LoneLabel(folder, list(others.values())))
+        keepers = [member for member in has_both if has_both[member]]
+        others = {member.host: member for member in sorted(has_both)}
+        if not redundancy.is_met(keepers) and (targets := redundancy.shortlist(keepers, others.values())):
+            lone.append(_LoneLabel(folder, targets))
     return lone
 
 
@@ -139,7 +139,7 @@ class OrphanRepair:
         self._passes_to_skip = 0
 
     def run(self, repair: Repair, is_outdated: Callable[[], bool]) -> None:
-        """Gives each lone file and label a second host. It waits for the nodes that have not been up since a restore."""
+        """Gives each lone file and label another host. It waits for the nodes that have not been up since a restore."""
         gets = [Get(keys.ORPHANS, prefix=True), Get(keys.UNHEARD, prefix=True)]
         gets.append(Get(keys.LABELS, prefix=True, keys_only=True))
         shares, unheard, label_keys = self._etcd.txn(then=gets, fast=True).reads
@@ -194,7 +194,7 @@ class OrphanRepair:
 
 
 def _copy_label(label: _LoneLabel, introduce: Callable[[str, Member], bool]) -> None:
-    for target in random.sample(label.targets, min(len(label.targets), COPY_COUNT)):
+    for target in label.targets:
         try:
             introduce(label.folder, target)
         except _native.StoreError as failure:
@@ -202,13 +202,32 @@ def _copy_label(label: _LoneLabel, introduce: Callable[[str, Member], bool]) -> 
 
 
 def _copy(repair: Repair, file: LoneFile, introduce: Callable[[str, Member], bool]) -> None:
-    """Its first target is the same each time, since a new holder counts only once it has reported the folder.
+    """Its first targets are the same each time, since a new holder counts only once it has reported the folder."""
+    send = partial(repair.send, sources=[holder.peer for holder in file.holders], seed=file.path)
+    if not send(_OnDisks(file, introduce)) and file.unreadable_on:
+        send(_OnDisks(file._replace(unreadable_on=[]), introduce))
 
-    The others are not, or a full host could keep a file short for good.
-    """
-    targets = sorted(repair.takers([file.holders[0].host]))
-    random.Random(file.path).shuffle(targets)
-    targets[1:] = random.sample(targets[1:], len(targets[1:]))
-    targets.sort(key=lambda node: node in file.unreadable_on)
-    sources = [member.peer for member in file.holders]
-    repair.copy(file.path, file.checksum, sources, targets, partial(introduce, file.folder))
+
+class _OnDisks(NamedTuple):
+    """A lone file as repair sees it, with the copies that the disks have shown in place of the catalog's list."""
+
+    file: LoneFile
+    introduce: Callable[[str, Member], bool]
+
+    def __str__(self) -> str:
+        return self.file.path
+
+    @property
+    def checksum(self) -> str:
+        return self.file.checksum
+
+    @property
+    def copies(self) -> Copies:
+        """A node that cannot read its copy is passed over, like one that is giving its copy up."""
+        return Copies(tuple(holder.name for holder in self.file.holders), tuple(self.file.unreadable_on))
+
+    def prepare(self, target: Member) -> bool:
+        return self.introduce(self.file.folder, target)
+
+    def add(self, holder: Member) -> None:
+        """The new holder reports the folder itself."""

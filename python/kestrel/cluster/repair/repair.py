@@ -1,29 +1,46 @@
-"""Brings each of a node's files back to two good copies on two hosts.
+"""Brings each of a node's files to the good copies that the cluster's redundancy asks for, and no more.
 
 There is no repair leader. A node owns up to the copies that it has lost, sends out those that it is
 the last to hold, and removes its own spare ones. journal/garbage-collection.md argues that this is safe.
 Two kinds of file need the help of one member: the last copies on a disk that has failed (`rescue`), and those of
-orphans, which have no list in the catalog (`orphan_copies`). Each finds its files, and has `Repair` copy them.
+orphans, which have no list in the catalog (`orphan_copies`). Each only lists the copies, and `Repair.send` does the rest.
 """
 
 import logging
-import random
 import time
-from collections.abc import Callable, Collection, Mapping, Sequence
+from collections.abc import Collection, Iterable, Mapping
 from dataclasses import dataclass
+from functools import cached_property
+from typing import Protocol
 
 from kestrel import _native
-from kestrel.cluster.catalog import keys
 from kestrel.cluster.catalog.copies import CopyList
-from kestrel.cluster.catalog.manifest import COPY_COUNT, Copies
+from kestrel.cluster.catalog.manifest import Copies
 from kestrel.cluster.disk import Disk, State
-from kestrel.cluster.membership import hosts_of
+from kestrel.cluster.membership import present
+from kestrel.cluster.redundancy import Redundancy
 from kestrel.cluster.repair.holdings import Holding
 from kestrel.runtime.member import Member
 
 log = logging.getLogger(__name__)
 
-_TARGETS_TRIED = 3
+
+class Listed(Protocol):
+    """A file with the list of its copies. Its `str` is its path."""
+
+    @property
+    def checksum(self) -> str:
+        """What every copy must match."""
+
+    @property
+    def copies(self) -> Copies:
+        """The nodes that hold it."""
+
+    def prepare(self, target: Member) -> bool:
+        """Readies a node to take a copy. False if it is to be passed over."""
+
+    def add(self, holder: Member) -> None:
+        """Takes note of a new copy."""
 
 
 class Absences:
@@ -54,12 +71,19 @@ class Repair:
     disk: Disk
     client: _native.StoreClient
 
+    @cached_property
+    def redundancy(self) -> Redundancy:
+        """What these members ask for."""
+        return Redundancy.of(self.members.values())
+
     def wants(self, holding: Holding) -> bool:
         """Whether `tend` may find something to do. No I/O."""
         copies = holding.copies
         if self.node not in copies.nodes or not holding.is_present:
             return True
-        return self._is_spare(copies) or (self._must_send(copies) and bool(self._targets(copies)))
+        if self._must_send(copies):
+            return bool(self.redundancy.targets(self._staying(copies.nodes), self._takers(copies)))
+        return self._is_spare(copies)
 
     def tend(self, listed: CopyList) -> None:
         """Looks at the file afresh, and takes one step. Raises `Overtaken` if someone else did first."""
@@ -75,95 +99,69 @@ class Repair:
                 log.warning("the copy of %s here is %s", listed, state)
             elif self._must_send(copies):
                 self.send(listed, [self.members[self.node].peer])
-            elif self._is_spare(copies) and self._proven_elsewhere(listed, COPY_COUNT):
+            elif self._is_spare(copies) and self._proven_elsewhere(listed, self.redundancy):
                 self._remove(listed)
         elif state == State.MISSING:
             if self.node in copies.leaving:
                 listed.strike(self.node)
-        elif self._proven_elsewhere(listed, 1 if state == State.FOREIGN else COPY_COUNT):
+        elif self._proven_elsewhere(listed, Redundancy(1, 1) if state == State.FOREIGN else self.redundancy):
             self._remove(listed)
         elif state == State.GOOD and self._make_durable(listed):
             # From an older disk, or a repair cut short. It may be the last copy there is.
             listed.add(self.members[self.node])
             log.info("took %s back into use", listed)
 
-    def _staying(self, nodes: Collection[str]) -> list[str]:
-        return [node for node in nodes if node in self.members and node not in self.draining]
+    def _staying(self, nodes: Iterable[str]) -> list[Member]:
+        return present((node for node in nodes if node not in self.draining), self.members)
 
     def _is_spare(self, copies: Copies) -> bool:
         """The earliest holders stay, so a node that returns gets its share of the load back."""
-        preferred = (
-            copies.nodes if self.node in self.draining else copies.nodes[: copies.nodes.index(self.node)]
-        )
-        if len(hosts_of(self._staying(preferred), self.members)) >= COPY_COUNT:
-            return True
-        enough = len(hosts_of(self._staying(copies.nodes), self.members)) >= COPY_COUNT
-        return enough and self.members[self.node].host in hosts_of(self._staying(preferred), self.members)
+        kept = self._staying(copies.nodes)
+        if self.node in self.draining:
+            return self.redundancy.is_met(kept)
+        for holder in kept[::-1] if len(kept) > self.redundancy.copies else ():
+            if self.redundancy.is_met(other for other in kept if other != holder):
+                kept.remove(holder)
+        return self.members[self.node] not in kept
 
     def _must_send(self, copies: Copies) -> bool:
         staying = self._staying(copies.nodes)
-        hosts = len(hosts_of(staying, self.members))
-        if hosts >= COPY_COUNT:
+        if self.redundancy.is_met(staying):
             return False
         absent = [node for node in copies.nodes if node not in self.members and node not in self.draining]
         expected = sum(self.absences.may_return(node) for node in absent)
-        senders = staying or [node for node in copies.nodes if node in self.members]
-        return hosts + min(expected, 1) < COPY_COUNT and senders[0] == self.node
+        can_wait = expected and len({holder.host for holder in staying}) + 1 >= self.redundancy.copies
+        return not can_wait and (staying or present(copies.nodes, self.members))[0].name == self.node
 
-    def _targets(self, copies: Copies) -> list[str]:
-        taken = hosts_of(self._staying(copies.nodes), self.members)
-        return [node for node in self.takers(taken) if node not in copies.nodes + copies.leaving]
+    def _takers(self, copies: Copies) -> list[Member]:
+        return self._staying(self.members.keys() - {*copies.nodes, *copies.leaving})
 
-    def takers(self, taken: Collection[str]) -> list[str]:
-        """The nodes that may be given a file which the hosts in `taken` have."""
-        return [node for node in self._staying(self.members) if self.members[node].host not in taken]
-
-    def send(self, listed: CopyList, sources: list[tuple[str, str]]) -> None:
-        """Has one more node fetch the file from `sources`, and lists it, if any will."""
-
-        def is_staying(target: Member) -> bool:
-            """It may have been drained after this pass began."""
-            return not listed.etcd.get(keys.draining(target.name), fast=True)
-
-        targets = self._targets(listed.copies)
-        random.shuffle(targets)
-        if holder := self.copy(str(listed), listed.file.checksum, sources, targets, is_staying):
-            listed.add(holder)
-
-    def copy(
-        self,
-        path: str,
-        checksum: str,
-        sources: list[tuple[str, str]],
-        targets: Sequence[str],
-        prepare: Callable[[Member], bool],
-    ) -> Member | None:
-        """The first of a few `targets` to fetch the file, if any does. One is passed over if `prepare` is false."""
-        for target in (self.members[node] for node in targets[:_TARGETS_TRIED]):
+    def send(self, listed: Listed, sources: list[tuple[str, str]], seed: str | None = None) -> bool:
+        """Has one more node fetch the file from `sources`, and lists it. False if none of a few, drawn by `seed`, will."""
+        holders, takers = self._staying(listed.copies.nodes), self._takers(listed.copies)
+        for target in self.redundancy.shortlist(holders, takers, seed):
             _native.failpoint("repair.before_copy")
             try:
-                if not prepare(target):
+                if not listed.prepare(target):
                     continue
-                self.client.copy(target.peer, path, checksum, sources)
+                self.client.copy(target.peer, str(listed), listed.checksum, sources)
             except _native.StoreError as failure:
-                log.warning("cannot copy %s to %s: %s", path, target.name, failure)
+                log.warning("cannot copy %s to %s: %s", listed, target.name, failure)
                 continue
             _native.failpoint("repair.after_copy")
-            log.info("copied %s to %s", path, target.name)
-            return target
-        return None
+            log.info("copied %s to %s", listed, target.name)
+            listed.add(target)
+            return True
+        return False
 
-    def _proven_elsewhere(self, listed: CopyList, host_count: int) -> bool:
+    def _proven_elsewhere(self, listed: CopyList, redundancy: Redundancy) -> bool:
         """Has other listed nodes read their copies through, now."""
-        others = [node for node in self._staying(listed.copies.nodes) if node != self.node]
-        if len(hosts_of(others, self.members)) < host_count:
-            return False
-        good = [node for node in others if self._holds(node, listed)]
-        return len(hosts_of(good, self.members)) >= host_count
+        others = self._staying(set(listed.copies.nodes) - {self.node})
+        return redundancy.is_met(others) and redundancy.is_met(m for m in others if self._holds(m, listed))
 
-    def _holds(self, node: str, listed: CopyList) -> bool:
+    def _holds(self, member: Member, listed: CopyList) -> bool:
         try:
-            return self.client.verify(self.members[node].peer, str(listed)).checksum == listed.file.checksum
+            return self.client.verify(member.peer, str(listed)).checksum == listed.checksum
         except _native.StoreError:
             return False
 
@@ -172,7 +170,7 @@ class Repair:
 
     def _remove(self, listed: CopyList) -> None:
         # Fenced anew even if it is already: an earlier, unanswered request may yet lift that fence.
-        listed.fence(self.node, self._staying(set(listed.copies.nodes) - {self.node}))
+        listed.fence(self.node, [m.name for m in self._staying(set(listed.copies.nodes) - {self.node})])
         self.disk.delete(str(listed))
         listed.strike(self.node)
         log.info("removed a spare copy of %s", listed)

@@ -3,7 +3,7 @@
 A *label* is a copy of what the catalog says of one sealed folder: its manifest, and the records of its batch or
 job. A *mark* says only that the folder was sealed, and keeps the collector from taking it for one that never was.
 
-    files/FOLDER/label-HASH     a label that the writer stored on two hosts before it sealed the folder
+    files/FOLDER/label-HASH     a label that the writer stored, like any durable file, before it sealed the folder
     files/FOLDER/sealed         a mark that an ingest stored after that, and before it answered
     labels/FOLDER.json          a node's own label; the holders of a folder's first few files keep one
     labels/FOLDER.sealed        a node's own mark; every holder keeps one
@@ -23,11 +23,12 @@ from pathlib import Path
 from kestrel._native import StoreClient, StoreError, read_uncached
 from kestrel.cluster import membership
 from kestrel.cluster.catalog import catalog, keys
-from kestrel.cluster.catalog.manifest import COPY_COUNT, Batch, Manifest, Result, unpack
+from kestrel.cluster.catalog.manifest import Batch, Manifest, Result, unpack
 from kestrel.cluster.config import Node
 from kestrel.cluster.disk import Disk
 from kestrel.cluster.etcd import Absent, Clause, Entry, Etcd, Get, Put
 from kestrel.cluster.failures import explain
+from kestrel.cluster.redundancy import Redundancy
 from kestrel.core.files import write_durably
 from kestrel.core.parallel import in_parallel
 from kestrel.errors import KestrelError
@@ -63,29 +64,28 @@ def is_from_writer(name: str) -> bool:
 
 
 def store_label(client: StoreClient, etcd: Etcd, folder: str, sealing: Sequence[Clause]) -> None:
-    """Fsyncs on two hosts the label that the folder will have once `sealing` is written. Call it before that."""
+    """Fsyncs on enough hosts and racks the label that the folder will have once `sealing` is written. Call it before that."""
     values = {write.key: json.loads(write.text) for write in sealing if write.verb == "put"}
     records = {key: values[key] for key in values[keys.known(folder)]}
     label = {"manifest": values[keys.manifest(folder)], "records": records}
     name, data = _as_a_writers(folder, label)
 
     members, draining = membership.members(etcd), catalog.draining(etcd)
-    holders = [node for file in Manifest.decode(label["manifest"]).files for node in file.nodes]
-    candidates = dict.fromkeys(holders + [node for node in members if node not in draining])
-    hosts, refusals = set(), []
-    for member in filter(None, map(members.get, candidates)):
-        if member.host in hosts:
-            continue
+    holders = dict.fromkeys(node for file in Manifest.decode(label["manifest"]).files for node in file.nodes)
+    candidates = holders | dict.fromkeys(node for node in members if node not in draining)
+    redundancy, untried = Redundancy.of(members.values()), [members[n] for n in candidates if n in members]
+    keepers, refusals = [], []
+    while not redundancy.is_met(keepers):
+        if not (targets := redundancy.targets(keepers, untried)) or len(refusals) == _REFUSALS_MAX:
+            what = f"no {redundancy.next_holder(keepers)} took the label of {label['manifest']['owner']}"
+            raise explain(what, refusals)
+        # A node keeps a label only beside the folder's files.
+        untried.remove(member := min(targets, key=lambda target: target.name not in holders))
         try:
             client.put(member.peer, name, data)
-            hosts.add(member.host)
+            keepers.append(member)
         except StoreError as error:
             refusals.append(error)
-        if len(hosts) == COPY_COUNT:
-            return
-        if len(refusals) == _REFUSALS_MAX:
-            break
-    raise explain(f"no second host took the label of {label['manifest']['owner']}", refusals)
 
 
 def store_marks(client: StoreClient, etcd: Etcd, folder: str, manifest: Manifest) -> None:

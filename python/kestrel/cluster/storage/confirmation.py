@@ -1,4 +1,4 @@
-"""Shows afresh that a recorded batch is on two hosts. The record alone does not: a holder that is off, or whose disk
+"""Shows afresh that a recorded batch is on enough hosts and racks. The record alone does not: a holder that is off, or whose disk
 has failed, never says what it has lost."""
 
 import contextlib
@@ -11,7 +11,7 @@ from kestrel import _native
 from kestrel.cluster import membership
 from kestrel.cluster.catalog import catalog
 from kestrel.cluster.catalog.copies import CopyList, Overtaken
-from kestrel.cluster.catalog.manifest import COPY_COUNT, DurableFile
+from kestrel.cluster.catalog.manifest import DurableFile
 from kestrel.cluster.config import Config
 from kestrel.cluster.etcd import Etcd
 from kestrel.cluster.failures import explain, is_loss
@@ -37,7 +37,7 @@ class Original(NamedTuple):
 def confirm_copies(
     config: Config, etcd: Etcd, folder: str, original: Original, owner: str, remedy: str
 ) -> None:
-    """Returns once two hosts have read each file of a sealed folder through. It makes the copies that are lacking.
+    """Returns once enough hosts have read each file of a sealed folder through. It makes the copies that are lacking.
 
     `owner` and `remedy` word the error for a file of which no copy can be read or made.
     """
@@ -73,7 +73,7 @@ class _Attempt:
         self._original, self._owner, self._remedy = original, owner, remedy
         self.files = catalog.locate(etcd, folder)
         self._members: Mapping[str, Member] = membership.members(etcd)
-        self._takers = takers(etcd)
+        self._takers, self._redundancy = takers(etcd)
         #: The error of each node that is not to be asked again.
         self._failures: dict[str, _native.StoreError] = {}
 
@@ -91,13 +91,12 @@ class _Attempt:
         targets = [member for name, member in self._takers.items() if name not in listed.copies.leaving]
         random.shuffle(targets)
         good = good or [self._store_again(listed, targets)]
-        for target in targets:
-            hosts = {member.host for member in good}
-            if len(hosts) < COPY_COUNT and target.host not in hosts and self._copy(listed, good, target):
+        while not self._redundancy.is_met(good):
+            if not (targets := self._redundancy.targets(good, targets)):
+                what = f"these points are {self._owner}, but no {self._redundancy.next_holder(good)} took {file.name}"
+                raise explain(what, list(self._failures.values()))
+            if self._copy(listed, good, target := targets.pop(0)):
                 good.append(target)
-        if len({member.host for member in good}) < COPY_COUNT:
-            what = f"these points are {self._owner}, but no second host took {file.name}"
-            raise explain(what, list(self._failures.values()))
         return good
 
     def _holds(self, member: Member, listed: CopyList) -> bool:

@@ -1,4 +1,4 @@
-"""Where the two copies of a batch's shards go. No I/O.
+"""Spreads a batch's shards evenly over the places that the redundancy prefers. No I/O.
 
 Shards take consecutive *slots* on a ring of the nodes. Clients claim their slots from one counter,
 so a thousand slices at once fill the ring as evenly as one client does.
@@ -6,46 +6,59 @@ so a thousand slices at once fill the ring as evenly as one client does.
 
 import random
 from collections import defaultdict
-from collections.abc import Mapping
+from collections.abc import Collection
 from itertools import zip_longest
+
+from kestrel.cluster.redundancy import Redundancy
+from kestrel.runtime.member import Member
 
 
 class Ring:
-    """The same for every client that sees the same nodes. They must be on two hosts or more."""
+    """The same for every client that sees the same nodes."""
 
-    def __init__(self, host_of: Mapping[str, str], seed: str):
-        self._host_of = host_of
-        self._seed = seed
+    def __init__(self, members: Collection[Member], seed: str):
+        self._redundancy, self._seed = Redundancy.of(members), seed
         by_host = defaultdict(list)
-        for node in sorted(host_of):
-            by_host[host_of[node]].append(node)
+        for member in sorted(members):
+            by_host[member.host].append(member)
         # Neighbours on the ring are on different hosts, so even a few shards use many disks.
         nodes = [node for row in zip_longest(*by_host.values()) for node in row if node]
         start = random.Random(seed).randrange(len(nodes))
         self._nodes = nodes[start:] + nodes[:start]
-        self._seconds: dict[int, list[str]] = {}
+        #: By lap and copyset, the holders of the shard that each node is first for.
+        self._dealt: dict[tuple[int, str], dict[Member, list[Member]]] = {}
 
-    def holders(self, slot: int) -> tuple[str, str]:
-        """In each lap every node is first once and, if the hosts allow it, second once."""
+    def holders(self, slot: int) -> tuple[str, ...]:
+        """In each lap every node is first once and, if the hosts and racks allow it, takes each later copy once.
+
+        They are all of one copyset, so they may be too few if some of its hosts are away.
+        """
         lap, position = divmod(slot, len(self._nodes))
-        if lap not in self._seconds:
-            self._seconds[lap] = self._partners(random.Random(f"{self._seed}/{lap}"))
-        return self._nodes[position], self._seconds[lap][position]
+        first = self._nodes[position]
+        if (key := (lap, first.copyset)) not in self._dealt:
+            rng = random.Random(f"{self._seed}/{lap}/{first.copyset}")
+            self._dealt[key] = {node: [node] for node in self._nodes if node.copyset == first.copyset}
+            for _ in range(1, self._redundancy.copies):
+                self._add_partners(list(self._dealt[key].values()), rng)
+        return tuple(holder.name for holder in self._dealt[key][first])
 
-    def _partners(self, rng: random.Random) -> list[str]:
-        """A fresh shuffle in each lap, so that many nodes share the work of a lost one."""
-        host_of, firsts = self._host_of, self._nodes
-        seconds = rng.sample(firsts, len(firsts))
-        for at, first in enumerate(firsts):
-            host = host_of[first]
-            if host_of[seconds[at]] != host:
+    def _add_partners(self, shards: list[list[Member]], rng: random.Random) -> None:
+        """Gives each shard one more holder. It shuffles afresh, so that a whole copyset shares the work of a lost node."""
+        nodes = [holders[0] for holders in shards]
+        fitting = [next(iter(self._redundancy.ranked(holders, nodes)), []) for holders in shards]
+        partners = rng.sample(nodes, len(nodes))
+        for at, fit in enumerate(fitting):
+            if not fit or partners[at] in fit:
                 continue
-            elsewhere = [other for other, node in enumerate(firsts) if host_of[node] != host]
-            swaps = [other for other in elsewhere if host_of[seconds[other]] != host]
+            swaps = [
+                other for other, node in enumerate(partners) if node in fit and partners[at] in fitting[other]
+            ]
             if swaps:
                 other = rng.choice(swaps)
-                seconds[at], seconds[other] = seconds[other], seconds[at]
+                partners[at], partners[other] = partners[other], partners[at]
             else:
-                # This host has most of the nodes, and the others must take more than their share.
-                seconds[at] = firsts[rng.choice(elsewhere)]
-        return seconds
+                # This host or rack has most of the nodes, and the others must take more than their share.
+                partners[at] = rng.choice(fit)
+        for holders, partner, fit in zip(shards, partners, fitting, strict=True):
+            if fit:
+                holders.append(partner)

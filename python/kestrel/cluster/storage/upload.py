@@ -1,4 +1,4 @@
-"""Puts a batch's shards on two hosts each. Until `ingest` records them, they are nobody's."""
+"""Puts a batch's shards on enough hosts and racks. Until `ingest` records them, they are nobody's."""
 
 from __future__ import annotations
 
@@ -11,12 +11,13 @@ from typing import NamedTuple
 from kestrel import _native
 from kestrel.cluster import membership
 from kestrel.cluster.catalog import catalog, keys
-from kestrel.cluster.catalog.manifest import COPY_COUNT, DurableFile
+from kestrel.cluster.catalog.manifest import DurableFile
 from kestrel.cluster.config import Config
 from kestrel.cluster.errors import Rejected
 from kestrel.cluster.etcd import Clause, Entry, Etcd, Get, Session
 from kestrel.cluster.failures import explain
-from kestrel.cluster.membership import NODES_ASKED_AT_ONCE, hosts_of, is_unchanged
+from kestrel.cluster.membership import NODES_ASKED_AT_ONCE, is_unchanged
+from kestrel.cluster.redundancy import Redundancy
 from kestrel.cluster.storage.placement import Ring
 from kestrel.core.parallel import in_parallel
 from kestrel.errors import UnavailableError
@@ -31,16 +32,16 @@ class FolderLost(Exception):
     """The lease ran out, so the files may have been collected."""
 
 
-def takers(etcd: Etcd) -> dict[str, Member]:
-    """The nodes that may be given new files."""
-    draining = catalog.draining(etcd)
-    found = {name: member for name, member in membership.members(etcd).items() if name not in draining}
-    if (up := len(hosts_of(found, found))) < COPY_COUNT:
+def takers(etcd: Etcd) -> tuple[dict[str, Member], Redundancy]:
+    """The nodes that may be given new files, and how those are to be spread."""
+    draining, members = catalog.draining(etcd), membership.members(etcd)
+    found = {name: member for name, member in members.items() if name not in draining}
+    if not (redundancy := Redundancy.of(members.values())).is_met(found.values()):
         raise UnavailableError(
-            f"ingest needs two hosts to store two copies, and {up} {'is' if up == 1 else 'are'} up; "
-            "nothing was added: start another host"
+            f"ingest needs {redundancy} to store its copies, and no {redundancy.next_holder(found.values())} "
+            "is up; nothing was added: start one"
         )
-    return found
+    return found, redundancy
 
 
 class _Stored(NamedTuple):
@@ -57,6 +58,7 @@ class Upload:
         self._client, self._session, self._etcd = config.store_client(), session, session.etcd
         self._dataset, self._points = dataset, points
         self._takers: dict[str, Member] = {}
+        self._redundancy = Redundancy.of(())
         #: The last error of each node that gave one. Such nodes are tried last.
         self._failures: dict[str, _native.StoreError] = {}
         self._bounds: list[int] = []
@@ -78,13 +80,13 @@ class Upload:
         """Sends every shard, and every file of kept columns. Called again, it resends those with a holder that has
         died or restarted since, and so may have lost its disk, or that no longer shows them."""
         self._kept, self._id_offset = kept, id_offset
-        self._takers = takers(self._etcd)
+        self._takers, self._redundancy = takers(self._etcd)
         pending = self._in_doubt() if self._stored else self._plan()
         while pending:
             for index, shard in in_parallel(lambda item: (item[0], self._store(*item)), pending.items()):
                 self._stored[index] = shard
                 progress(self._bounds[min(len(self._stored), len(self._bounds) - 1)])
-            self._takers = takers(self._etcd)
+            self._takers, self._redundancy = takers(self._etcd)
             pending = self._in_doubt()
         return [shard.file for shard in self._stored.values()]
 
@@ -113,7 +115,7 @@ class Upload:
         # Claiming and counting are one step, so each client takes the slots after all earlier claims.
         record, *others = self._note(count, Get(keys.dataset(self._dataset)), *census)
         first_slot = self._sum("shards", others) + (record[0].value["slots_dropped"] if record else 0)
-        ring = Ring({name: member.host for name, member in self._takers.items()}, self._dataset)
+        ring = Ring(self._takers.values(), self._dataset)
         return {index: ring.holders(first_slot + index % count) for index in range(count + len(self._kept))}
 
     def _note(self, shards: int, *gets: Clause) -> list[list[Entry]]:
@@ -174,13 +176,13 @@ class Upload:
         checksum = ""
         order = [*planned, *random.sample(list(nodes), len(nodes))]
         untried = [nodes[node] for node in dict.fromkeys(order) if node in nodes]
-        while len(holders) < COPY_COUNT:
+        while not self._redundancy.is_met(holders):
             if self._session.lost:
                 raise FolderLost
-            untried = [m for m in untried if all(m.host != holder.host for holder in holders)]
-            if not untried:
-                raise explain(f"no second host took {name}, so nothing was added", self._failures.values())
-            member = min(untried, key=lambda member: member.name in self._failures)
+            if not (targets := self._redundancy.targets(holders, untried)):
+                what = f"no {self._redundancy.next_holder(holders)} took {name}, so nothing was added"
+                raise explain(what, self._failures.values())
+            member = min(targets, key=lambda member: member.name in self._failures)
             untried.remove(member)
             try:
                 checksum = self._send(member, path, data, holders, checksum)
@@ -193,7 +195,7 @@ class Upload:
     def _send(
         self, member: Member, path: str, data: _native.Blob | bytes, holders: list[Member], checksum: str
     ) -> str:
-        """The second holder pulls from the first, so the client's link carries each byte once."""
+        """A later holder pulls from the first, so the client's link carries each byte once."""
         if holders:
             try:
                 return self._client.copy(member.peer, path, checksum, [holders[0].peer]).checksum

@@ -1,0 +1,141 @@
+"""Copies in different racks, and the third copy, on real clusters that lose whole racks with their disks."""
+
+import shutil
+from dataclasses import replace
+
+import kestrel
+import pytest
+from kestrel import errors
+from kestrel.cluster import membership
+from kestrel.cluster.catalog.records import COORDINATOR
+from kestrel.cluster.processes import ProcessRegistry
+
+
+def destroy(config, *hosts: str) -> None:
+    """Kills every process of the hosts, and removes their disks, with etcd's data."""
+    registries = [ProcessRegistry(config, host) for host in hosts]
+    # A node starts its supervisor again, and a supervisor its servers.
+    while running := [process for registry in registries for _, process in registry.running()]:
+        for process in running:
+            process.kill()
+    for host in hosts:
+        for each in (config.hosts[host], *config.nodes_on(host)):
+            shutil.rmtree(each.dir)
+
+
+def name_racks(config, racks: str) -> None:
+    """Gives each host in turn one letter as its rack."""
+    hosts = {h.name: replace(h, rack=rack) for h, rack in zip(config.hosts.values(), racks, strict=True)}
+    replace(config, hosts=hosts).save()
+
+
+def racks_on_disks(config, pattern: str) -> dict[str, list[str]]:
+    """The rack of each copy, for every file that matches."""
+    found = {}
+    for node in config.nodes.values():
+        for path in node.dir.glob(pattern):
+            found.setdefault(str(path.relative_to(node.dir)), []).append(config.hosts[node.host].rack)
+    assert found
+    return found
+
+
+def is_spread(config, pattern: str) -> bool:
+    return all(len(set(racks)) >= 2 for racks in racks_on_disks(config, pattern).values())
+
+
+def assert_reads_whole(rig, job: str, points) -> None:
+    expected = kestrel.knn(points, k=3).to_arrow().sort_by("id")
+    found = rig.client.run("cards", job, k=3, regions=8).to_arrow().sort_by("id")
+    assert found.cast(expected.schema).equals(expected)
+
+
+def test_the_rack_of_the_coordinator_and_of_a_member_of_etcd_is_destroyed_in_a_job(start_rig):
+    rig = start_rig(8, 8, "--racks=3", lease_seconds=4)
+    config, points = rig.config, rig.points(40_000)
+    # Repair would hide a copy that its writer had put in the wrong place.
+    no_repair = rig.arm("repair.before_copy", "always hold")
+    for start in range(0, len(points), 10_000):
+        rig.client.ingest("cards", points.slice(start, 10_000))
+    assert is_spread(config, "files/batch-*/*.parquet")
+    rig.arm("commit.before")
+    rig.kestrel("run", "cards", "--job=first", "--k=3", "--regions=8", "--detach")
+    held = rig.caught("commit.before")
+    for durable in ("*.parquet", "plan-*", "label-*"):
+        assert is_spread(config, f"files/job-*/{durable}")
+    held.unlink()
+    assert_reads_whole(rig, "first", points)
+
+    status = rig.cluster.status()
+    assert [host["rack"] for host in status["hosts"]] == [f"rack{index % 3}" for index in range(8)]
+    assert not any(rack["would_lose"] or rack["would_stop_etcd"] for rack in status["racks"])
+    coordinator = config.hosts[config.nodes[rig.etcd.get(COORDINATOR).value["node"]].host]
+    assert coordinator.name != status["ray"]["head"]
+    doomed = {host.name for host in config.racks[coordinator.rack]}
+    assert doomed & {member["host"] for member in status["etcd"]}
+
+    rig.arm("task.finish.end")
+    rig.kestrel("run", "cards", "--job=second", "--k=3", "--regions=8", "--detach")
+    held = rig.caught("task.finish.end")
+    destroy(config, *doomed)
+    held.unlink(missing_ok=True)
+    rig.until(lambda: rig.kestrel("jobs", check=False).returncode == 0)
+    assert_reads_whole(rig, "second", points)
+    assert_reads_whole(rig, "first", points)
+
+    no_repair.unlink()
+    for held in no_repair.parent.glob("repair.before_copy.*"):
+        held.unlink(missing_ok=True)
+    rig.cluster.wait_for(lambda status: not status["short_of_copies"])
+    assert is_spread(config, "files/*/*.parquet")
+
+
+def test_files_stored_before_racks_were_named_move_and_one_rack_alone_stores_nothing(start_rig):
+    rig = start_rig(5, lease_seconds=4, stall_seconds=8)
+    points = rig.points(40_000)
+    for start in range(0, len(points), 10_000):
+        rig.client.ingest("cards", points.slice(start, 10_000))
+    assert_reads_whole(rig, "first", points)
+    name_racks(rig.config, "aaabb")
+    config, shown = rig.cluster.config, rig.kestrel("status").stdout
+    exposed = [racks for racks in racks_on_disks(config, "files/*/*.parquet").values() if racks == ["a", "a"]]
+    assert f"losing a would lose {len(exposed)} files, of batch" in shown
+    assert "losing a would stop etcd" in shown and "not yet restarted" in shown
+
+    rig.cluster.down()
+    rig.cluster.up()
+    rig.cluster.wait_for(lambda status: not status["short_of_copies"])
+    rig.until(rig.is_settled)
+    assert is_spread(config, "files/*/*.parquet")
+    rig.until(lambda: is_spread(config, "labels/*.json"))
+    shown = rig.kestrel("status").stdout
+    assert "every one is on two hosts in two racks" in shown and "would lose" not in shown
+
+    rig.kestrel("drain", "node3")
+    assert all("node4" in nodes for nodes in rig.listed().values())
+    assert "no host of a second rack is up" in rig.kestrel("drain", "node4", check=False).stderr
+
+    destroy(config, "host3", "host4")
+    rig.cluster.wait_for(lambda status: status["ray"]["head"] in ("host0", "host1", "host2"))
+    rig.until(lambda: [bool(member.worker) for member in membership.members(rig.etcd).values()] == [True] * 3)
+    rig.kestrel("etcd", "write-off", "host3", "host4")
+    assert_reads_whole(rig, "first", points)
+    # This client read the cluster file before it named any rack.
+    with pytest.raises(errors.UnavailableError, match="needs two hosts in two racks"):
+        rig.client.ingest("cards", rig.points(10, 40_000))
+    with pytest.raises(errors.JobFailedError, match="need two hosts in two racks"):
+        rig.client.run("cards", "second", k=3)
+
+
+def test_three_copies_outlive_any_two_hosts_and_are_made_up_again(start_rig):
+    rig = start_rig(7, 7, "--copies=3", lease_seconds=4)
+    points, no_repair = rig.points(40_000), rig.arm("repair.before_copy", "always hold")
+    rig.client.ingest("cards", points)
+    assert_reads_whole(rig, "first", points)
+    assert min(map(len, racks_on_disks(rig.config, "files/*/*.parquet").values())) == 3
+    assert min(map(len, rig.listed().values())) == 3
+    no_repair.unlink()
+    destroy(rig.config, "host5", "host6")
+    assert_reads_whole(rig, "first", points)
+    assert_reads_whole(rig, "second", points)
+    rig.until(lambda: "every one is on three hosts" in rig.kestrel("status").stdout)
+    assert min(map(len, racks_on_disks(rig.config, "files/*/*.parquet").values())) == 3
