@@ -8,12 +8,17 @@ from kestrel.cluster.catalog import datasets, records
 from kestrel.cluster.catalog.manifest import Batch
 from kestrel.cluster.config import Config
 from kestrel.cluster.jobs import client as jobs
+from kestrel.cluster.jobs import expiry
 from kestrel.cluster.restore import gate
 from kestrel.cluster.storage import ingest
 from kestrel.cluster.storage.drop import drop
+from kestrel.cluster.storage.feed import EMPTY_FEED, ingest_feed
 from kestrel.cluster.storage.results import JobResult
 from kestrel.core.options import JobOptions
+from kestrel.errors import InputError
 from kestrel.io import inputs
+from kestrel.io.feeds import REJECTS_DEFAULT, Rejects
+from kestrel.io.source import Reading
 
 
 def connect(cluster: str | os.PathLike | None = None) -> "Client":
@@ -63,16 +68,38 @@ class Client:
         vector_column: str = "vector",
         round_float64: bool = False,
         keep=(),
-    ) -> Batch:
+        reject_to: str | os.PathLike | None = None,
+        max_rejects: int = REJECTS_DEFAULT,
+    ) -> Batch | None:
         """Adds points, given as to `kestrel.knn`, and returns once they are stored on two hosts.
 
         A batch is known by its contents, so the same points are never added twice. Ids must be
         distinct across the whole dataset: give `ids` with every matrix but the first. All batches of a
         dataset have one `metric`, which its jobs use, and `keep` the same columns.
+
+        With `reject_to`, up to `max_rejects` bad rows of Parquet files are listed in that file and left out, with a warning.
+        Files that hold no rows add no batch: this then warns, and returns None.
         """
         options = {"id_column": id_column, "vector_column": vector_column, "round_float64": round_float64}
-        with inputs.opened(points, ids, metric=metric, keep=keep, **options) as source:
-            return ingest.ingest(self._config, self._etcd, dataset, source, batch).batch
+
+        def add(given) -> ingest.Acknowledgement:
+            with inputs.opened(given, ids, metric=metric, keep=keep, **options) as source:
+                return ingest.ingest(self._config, self._etcd, dataset, source, batch)
+
+        paths = points if isinstance(points, list | tuple) else [points]
+        if not paths or not all(isinstance(path, str | os.PathLike) for path in paths):
+            if reject_to:
+                raise InputError("reject_to sets rows of files aside; filter points in memory yourself")
+            return add(points).batch
+        vectors = vector_column if isinstance(vector_column, str) else ",".join(map(str, vector_column))
+        reading, names = (
+            Reading(id_column or "", vectors, round_float64, metric),
+            [keep] if isinstance(keep, str) else keep,
+        )
+        rejects = Rejects(reject_to, max_rejects, warnings.warn) if reject_to else None
+        if not (answer := ingest_feed(add, paths, reading, names, rejects)):
+            warnings.warn(EMPTY_FEED, stacklevel=2)
+        return answer and answer.batch
 
     def datasets(self) -> list[datasets.Dataset]:
         """Every dataset that has a batch, with its size, dimension and metric."""
@@ -87,7 +114,21 @@ class Client:
         with gate.around(self._config, self._etcd):
             drop(self._etcd, dataset, batches)
 
-    def run(self, dataset: str, job: str, k: int = 20, *, same_batches: bool = False, **options) -> JobResult:
+    def expire(self, dataset: str, *, batches_before=None, jobs_before=None) -> list[str]:
+        """Drops the batches, and deletes the jobs, whose names begin with a date before these. Returns what it did."""
+        with gate.around(self._config, self._etcd):
+            return list(expiry.expire(self._etcd, dataset, batches_before, jobs_before))
+
+    def run(
+        self,
+        dataset: str,
+        job: str,
+        k: int = 20,
+        *,
+        same_batches: bool = False,
+        afresh: bool = False,
+        **options,
+    ) -> JobResult:
         """Finds the neighbours of all points acknowledged so far, and returns once that has committed.
 
         The job goes on if this process ends, and the same call follows it again. `options` are
@@ -95,9 +136,12 @@ class Client:
 
         A job that failed or was cancelled is retried on the batches that it had. If one has since been dropped,
         this raises `ConflictError`: `delete` the job to start afresh, or pass `same_batches` to use the dropped points.
+        With `afresh`, such a job is deleted first, and so is any whose batches are no longer the dataset's.
         """
-        catalog = self._current()
-        submitted = jobs.submit(catalog, job, dataset, JobOptions(k, **options), same_batches=same_batches)
+        catalog, chosen = self._current(), JobOptions(k, **options)
+        if afresh:
+            expiry.delete_if_stale(catalog, job, dataset, same_batches)
+        submitted = jobs.submit(catalog, job, dataset, chosen, same_batches=same_batches)
         jobs.confirm_submitted(catalog, submitted)
         jobs.follow(catalog, submitted, self._config.settings.stall_seconds, _ignore, _ignore)
         result = JobResult(self._config, catalog, job)

@@ -29,6 +29,14 @@ def register(commands) -> None:
     parser.add_argument(
         "--first-id", type=int, default=0, metavar="ID", help="of the first row of .npy input (default: 0)"
     )
+    add = parser.add_argument
+    add(
+        "--if-changed",
+        action="store_true",
+        help="read nothing if the batch exists, and no file is newer than it",
+    )
+    add("--reject-to", metavar="FILE", help="leave bad rows out, and list them here as CSV, or in a .parquet")
+    add("--max-rejects", type=int, metavar="N", help="refuse the input if more rows are bad (default: 100)")
     parser.add_argument("--json", action="store_true")
     shared.add_metric_option(parser, "of all the dataset's jobs; the same for each of its batches")
     shared.add_input_options(parser)
@@ -67,21 +75,45 @@ def register(commands) -> None:
 
 
 def _ingest(arguments) -> None:
+    from kestrel.cluster.storage import feed
     from kestrel.cluster.storage.ingest import ingest
     from kestrel.errors import InputError
+    from kestrel.io.feeds import REJECTS_DEFAULT, Rejects
     from kestrel.io.lake import copies
 
     if not 0 <= arguments.first_id < 2**64:
         raise InputError(f"--first-id is {arguments.first_id}; ids must be from 0 to 2^64 - 1")
-    config, etcd = shared.connect(arguments, gated=False)
-    columns = arguments.id_column, arguments.vector_column
-    with copies.of_inputs(arguments.paths, columns, arguments.keep) as paths:
-        source = shared.open_input(arguments, paths, arguments.keep, arguments.first_id)
-        try:
-            show = lambda rows: _status(f"stored {rows:,} of {source.points.rows:,} points")
-            batch, is_new = ingest(config, etcd, arguments.dataset, source, arguments.batch, show)
-        finally:
-            _status("")
+    if arguments.max_rejects is not None and not arguments.reject_to:
+        raise InputError("--max-rejects needs --reject-to FILE, so that no row is left out in silence")
+    config, etcd = shared.connect(arguments, gated=arguments.if_changed)
+    reading = shared.reading(arguments)
+
+    def add(given):
+        with copies.of_inputs(given, reading[:2], arguments.keep) as paths:
+            source = shared.open_input(arguments, paths, arguments.keep, arguments.first_id)
+            try:
+                show = lambda rows: _status(f"stored {rows:,} of {source.points.rows:,} points")
+                return ingest(config, etcd, arguments.dataset, source, arguments.batch, show)
+            finally:
+                _status("")
+
+    def warn(text: str) -> None:
+        print(f"warning: {text}", file=sys.stderr)
+
+    most = REJECTS_DEFAULT if arguments.max_rejects is None else arguments.max_rejects
+    rejects = Rejects(arguments.reject_to, most, warn) if arguments.reject_to else None
+    known = arguments.if_changed and feed.unchanged_batch(
+        etcd, arguments.dataset, arguments.batch, arguments.paths
+    )
+    answer = (
+        (known, False) if known else feed.ingest_feed(add, arguments.paths, reading, arguments.keep, rejects)
+    )
+    if not answer:
+        warn(feed.EMPTY_FEED)
+        if arguments.json:
+            print(json.dumps({"dataset": arguments.dataset, "points": 0, "new": False}))
+        return
+    batch, is_new = answer
     if arguments.json:
         print(json.dumps({"dataset": arguments.dataset, **_fields(batch), "new": is_new}))
     else:

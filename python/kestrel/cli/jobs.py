@@ -1,4 +1,4 @@
-"""`kestrel run`, `plan`, `jobs`, `cancel` and `delete`."""
+"""`kestrel run`, `plan`, `jobs`, `cancel`, `delete` and `expire`."""
 
 import functools
 import json
@@ -31,6 +31,11 @@ def register(commands) -> None:
     parser.add_argument(
         "--same-batches", action="store_true", help="retry it even on batches that have since been dropped"
     )
+    parser.add_argument(
+        "--afresh",
+        action="store_true",
+        help="first delete a job of this id that failed, was cancelled, or has other batches than the dataset has now",
+    )
     parser.add_argument("--detach", action="store_true", help="only submit it; exit 0 then means accepted")
     parser.add_argument("--quiet", action="store_true", help="print only warnings and errors")
 
@@ -39,6 +44,16 @@ def register(commands) -> None:
         "job", metavar="ID"
     )
     add("delete", _delete, "remove a job and its result, and free its id").add_argument("job", metavar="ID")
+
+    parser = add(
+        "expire",
+        _expire,
+        "drop a dataset's old batches, and delete its old jobs",
+        "Goes by the date with which a name begins, such as 2026-03-30 or 2026-03-30.host7, and leaves other names alone.",
+    )
+    parser.add_argument("dataset", metavar="DATASET")
+    parser.add_argument("--batches-before", metavar="DATE", help="the first day whose batches stay")
+    parser.add_argument("--jobs-before", metavar="DATE", help="the first day whose jobs stay")
 
 
 def _connect(arguments):
@@ -49,10 +64,14 @@ def _connect(arguments):
 def _run(arguments) -> None:
     from kestrel.cli.progress import JobDisplay, Progress, summary
     from kestrel.cluster.catalog import records
-    from kestrel.cluster.jobs import client
+    from kestrel.cluster.jobs import client, expiry
 
     etcd, patience = _connect(arguments)
     options = shared.job_options(arguments)
+    if arguments.afresh and expiry.delete_if_stale(
+        etcd, arguments.job, arguments.dataset, arguments.same_batches
+    ):
+        Progress(arguments.quiet).note(f"job {arguments.job} was out of date, and starts afresh")
     job = client.submit(etcd, arguments.job, arguments.dataset, options, same_batches=arguments.same_batches)
     client.confirm_submitted(etcd, job)
     was_committed = job.state == records.COMMITTED
@@ -140,6 +159,17 @@ def _cancel(arguments) -> None:
     with gate.around(config, etcd):
         state = client.cancel(etcd, arguments.job)
     print(f"job {arguments.job} is {state}")
+
+
+def _expire(arguments) -> None:
+    from kestrel.cluster.jobs.expiry import expire
+    from kestrel.cluster.restore import gate
+
+    config, etcd = shared.connect(arguments, gated=False)
+    with gate.around(config, etcd):
+        done = list(expire(etcd, arguments.dataset, arguments.batches_before, arguments.jobs_before))
+    for line in done or ["nothing is that old"]:
+        print(f"{arguments.dataset}: {line}")
 
 
 def _delete(arguments) -> None:

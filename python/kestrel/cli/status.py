@@ -2,15 +2,19 @@
 
 import argparse
 import json
+import sys
+import time
 from collections.abc import Iterator
 
 from kestrel.cli.arguments import add_cluster_option
 from kestrel.cli.progress import describe_overrun, describe_wait
 from kestrel.core.units import format_seconds
+from kestrel.errors import UnavailableError
 
 #: In a larger cluster, the table has only the nodes that need attention.
 NODE_ROWS_MAX = 32
 FINISHED_JOBS_MAX = 5
+WATCH_SECONDS = 2
 NAMES_MAX = 3
 ALARM_REMEDIES = {
     "NOSPACE": "its database is full. `kestrel etcd ctl defrag`, then `kestrel etcd ctl alarm disarm`",
@@ -22,11 +26,33 @@ def register(commands) -> None:
     """Adds `status` to the commands."""
     parser = commands.add_parser("status", help="show the nodes, the jobs, and files short of a copy")
     parser.add_argument("--json", action="store_true", help="for scripts, with every detail")
+    parser.add_argument(
+        "--watch",
+        action="store_true",
+        help="show it again every two seconds, until no job is queued or running",
+    )
     add_cluster_option(parser)
     parser.set_defaults(run=_run)
 
 
 def _run(arguments: argparse.Namespace) -> None:
+    state = _state(arguments)
+    if not arguments.watch:
+        print(json.dumps(state, indent=2) if arguments.json else "\n".join(_lines(state)))
+        return
+    clear = "\x1b[H\x1b[2J" * sys.stdout.isatty()
+    while True:
+        print(json.dumps(state) if arguments.json else clear + "\n".join(_lines(state)) + "\n", flush=True)
+        if not any(job["state"] in ("queued", "running") for job in state["jobs"]):
+            return
+        time.sleep(WATCH_SECONDS)
+        try:
+            state = _state(arguments)
+        except UnavailableError as error:
+            state |= {"may_be_replaced": str(error)}
+
+
+def _state(arguments: argparse.Namespace) -> dict:
     from concurrent.futures import ThreadPoolExecutor
 
     from kestrel.cluster import etcd
@@ -38,8 +64,7 @@ def _run(arguments: argparse.Namespace) -> None:
     catalog = etcd.connect(config, patience=3)
     with ThreadPoolExecutor(1) as pool:  # Both may wait for the same host.
         doubt = pool.submit(census.doubt, config, catalog)
-        state = cluster_state(config, catalog) | {"may_be_replaced": doubt.result()}
-    print(json.dumps(state, indent=2) if arguments.json else "\n".join(_lines(state)))
+        return cluster_state(config, catalog) | {"may_be_replaced": doubt.result()}
 
 
 def _lines(state: dict):

@@ -182,7 +182,7 @@ def admit(
             f"dataset {dataset} has the metric {known}, not {metric}; give --metric {known}, or ingest another dataset"
         )
     if existing:
-        _check_kept(dataset, existing[0].value.get("kept", {}), kept)
+        check_kept(dataset, existing[0].value.get("kept", {}), kept)
     if namesake:
         batch = Batch.decode(namesake[0].value)
         if batch.digest != digest:
@@ -206,16 +206,21 @@ def batches_so_far(etcd: Etcd, dataset: str) -> tuple[list[Batch], Clause]:
     return [Batch.decode(entry.value) for entry in live], Unchanged(keys.batch(dataset), revision)
 
 
-def _check_kept(dataset: str, known: dict[str, str], kept: dict[str, str]) -> None:
+def check_kept(dataset: str, known: dict[str, str], kept: dict[str, str]) -> None:
+    """Raises `InputError` unless a batch that has the columns `kept` can be read beside those that have the `known`."""
     if known.keys() != kept.keys():
         listed = [", ".join(names) or "no columns" for names in (known, kept)]
         raise InputError(
             f"dataset {dataset} keeps {listed[0]}, and this batch {listed[1]}; --keep the same in each"
         )
-    if known != kept:
+    for name in (name for name in known if known[name] != kept[name]):
+        from kestrel.io.drift import holds
         from kestrel.io.kept import describe_difference
 
-        raise InputError(f"{describe_difference(known, kept, f'dataset {dataset}', 'this batch')}; cast it")
+        # Readers cast every batch to the widest type, so either may be the wider.
+        if not holds(known[name], kept[name]) and not holds(kept[name], known[name]):
+            difference = describe_difference({name: known[name]}, kept, f"dataset {dataset}", "this batch")
+            raise InputError(f"{difference}; cast it")
 
 
 def default_name(digest: str) -> str:

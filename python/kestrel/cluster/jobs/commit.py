@@ -38,6 +38,7 @@ _DETAILS = (
     "batch_folders",
     "features",
     "duplicate_groups",
+    "repeats",
 )
 
 

@@ -11,6 +11,7 @@ from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import replace
 from functools import partial
+from typing import TYPE_CHECKING
 
 from kestrel import _native
 from kestrel.cluster import membership
@@ -24,11 +25,11 @@ from kestrel.cluster.jobs import question
 from kestrel.cluster.jobs.client import queue_writes
 from kestrel.cluster.jobs.commit import commit_writes, have_vanished, wait_at_the_gate
 from kestrel.cluster.jobs.progress import Publisher
-from kestrel.cluster.jobs.repeated_keys import TurnEnded, refuse_repeated_keys
+from kestrel.cluster.jobs.repeated_keys import RepeatedKey, TurnEnded, refuse_repeated_keys
 from kestrel.cluster.membership import is_unchanged
 from kestrel.cluster.redundancy import Redundancy
 from kestrel.cluster.restore import completeness, labels
-from kestrel.errors import JobFailedError
+from kestrel.errors import JobFailedError, KestrelError
 from kestrel.runtime.driver import (
     ATTEMPTS_PER_TURN,
     Driver,
@@ -40,6 +41,9 @@ from kestrel.runtime.driver import (
 )
 from kestrel.runtime.failure_detector import FailureDetector
 from kestrel.runtime.member import Member
+
+if TYPE_CHECKING:
+    from kestrel.cluster.jobs.repeats import Repeats
 
 log = logging.getLogger(__name__)
 
@@ -64,6 +68,10 @@ class Execution:
 
     def run_job(self, job: Job, is_over: Callable[[Job], bool]) -> None:
         """Returns once the job has failed, its commit has been tried, or `is_over` says it is not ours."""
+        with contextlib.suppress(TurnEnded):
+            self._run_job(job, is_over)
+
+    def _run_job(self, job: Job, is_over: Callable[[Job], bool]) -> None:
         is_takeover = job.state == records.RUNNING
         if is_takeover and not self._etcd.txn(self._guards(job)).succeeded:
             return  # Old news: most often this very coordinator has just ended it.
@@ -71,11 +79,16 @@ class Execution:
         job, snapshot = question.borne_out(self._etcd, job, self._snapshot(job.dataset, job.id))
         _check_question(job, snapshot)
         excluded = self._excluded()
-        if not is_takeover:
+        repeats = partial(self._repeats, snapshot, lambda: is_over(job))
+        left_out = []
+        if job.options.get("on_repeat"):
+            snapshot, left_out = repeats().left_out(job.folder)
+        elif not is_takeover:
             try:
                 refuse_repeated_keys(self._context, snapshot, lambda: is_over(job))
-            except TurnEnded:
-                return
+            except RepeatedKey as error:
+                raise JobFailedError(f"{error}{repeats().listed()}") from None
+        if not is_takeover:
             spec = self._spec(snapshot, job.options, excluded)
             spec["earlier_bytes"] = sum(job.earlier_runs.values())
             job = replace(job, state=records.RUNNING, started=time.time(), spec=spec)
@@ -122,11 +135,22 @@ class Execution:
                 self._detector.adapt_timeout(driver.schedule.round(), driver.now())
                 if publisher.is_stalled and driver.now() > relocated_at + _RELOCATE_SECONDS:
                     relocated_at = driver.now()
-                    driver.in_background(lambda: self._relocate(job, driver))
+                    driver.in_background(lambda: self._relocate(job, snapshot, driver))
         if driver.ending["do"] == "commit":
-            self._commit(job, snapshot, driver)
-        else:
-            self.fail(job, _explain(driver.ending["failure"], snapshot))
+            return self._commit(job, snapshot, driver, left_out)
+        reason = _explain(failure := driver.ending["failure"], snapshot)
+        match failure:
+            case {"task": {"RepeatedId": _}}:
+                # The tasks stop at the first. If the others cannot be found, that one is still worth naming.
+                with contextlib.suppress(KestrelError):
+                    reason += repeats().listed()
+        self.fail(job, reason)
+
+    def _repeats(self, snapshot: Snapshot, is_over: Callable[[], bool]) -> Repeats:
+        """It is imported late, since it loads Arrow."""
+        from kestrel.cluster.jobs.repeats import Repeats
+
+        return Repeats(self._context, snapshot, is_over)
 
     def _snapshot(self, dataset: str, job: str | None = None) -> Snapshot:
         """From the first member of etcd whose records add up. A damaged one answers until it is replaced."""
@@ -224,12 +248,13 @@ class Execution:
         writes = [*catalog.abandon_folder(job.folder), *queue_writes(self._etcd, fresh, after=job)]
         self._etcd.txn(self._guards(job), writes)
 
-    def _relocate(self, job: Job, driver: Driver) -> None:
+    def _relocate(self, job: Job, snapshot: Snapshot, driver: Driver) -> None:
         """Repair may have copied a shard that the schedule cannot read to a node where it can."""
-        shards = self._snapshot(job.dataset, job.id).shards
-        driver.tell("shards-located", [shard.file.nodes for shard in shards])
+        shards = [*snapshot.shards, *self._snapshot(job.dataset, job.id).shards]
+        nodes = {shard.file.path(shard.folder): shard.file.nodes for shard in shards}
+        driver.tell("shards-located", [nodes[shard.file.path(shard.folder)] for shard in snapshot.shards])
 
-    def _commit(self, job: Job, snapshot: Snapshot, driver: Driver) -> None:
+    def _commit(self, job: Job, snapshot: Snapshot, driver: Driver, left_out: list[dict]) -> None:
         """The one step that makes a result exist. The schedule has confirmed each file on enough live hosts and racks.
 
         If a holder has left or restarted since, etcd refuses, and if one has lost a file, it is not asked. The job
@@ -249,10 +274,12 @@ class Execution:
             "dataset": job.dataset,
             "batches": [batch.name for batch in snapshot.batches],
             "batch_folders": [batch.folder for batch in snapshot.batches],
-            "kept": {name: snapshot.batches[0].kept[name] for name in snapshot.batches[0].kept_order},
+            "kept": _kept_types(snapshot),
             "id_type": _native.common_id_type([batch.id_type for batch in snapshot.batches]),
             "coordinator": self._context.node.name,
         }
+        if left_out:
+            report["repeats"] = left_out
         if features := next((batch.features for batch in snapshot.batches if batch.features), None):
             report["features"] = list(features)
         result = Result(job.id, job.dataset, job.folder, snapshot.points, job.spec["k"], snapshot.revision)
@@ -297,6 +324,16 @@ class Execution:
         """Adds `answer` to a request for a forecast, unless the request has changed or gone."""
         put = Put(request.key, request.value | answer, request.lease)
         self._etcd.txn([Modified(request.key, request.modified)], [put], idempotent=True)
+
+
+def _kept_types(snapshot: Snapshot) -> dict[str, str]:
+    """The type in which readers give each kept column, in the order of the first batch."""
+    types = (first := snapshot.batches[0]).kept
+    if any(batch.kept != types for batch in snapshot.batches):
+        from kestrel.io.drift import widest
+
+        types = widest(batch.kept for batch in snapshot.batches)
+    return {name: types[name] for name in first.kept_order}
 
 
 def _check_question(job: Job, snapshot: Snapshot) -> None:

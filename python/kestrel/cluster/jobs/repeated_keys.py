@@ -29,9 +29,13 @@ class TurnEnded(Exception):
     """The job is no longer this coordinator's, so the search was given up."""
 
 
+class RepeatedKey(JobFailedError):
+    """Two rows have one key."""
+
+
 def refuse_repeated_keys(context: Context, snapshot: Snapshot, is_over: Callable[[], bool]) -> None:
     """Raises `JobFailedError` if a key repeats, or cannot be read, and `TurnEnded` once `is_over`."""
-    search = _Search(context, snapshot.dataset, is_over)
+    search = BatchReader(context, snapshot.dataset, is_over)
     keyed = [batch for batch in snapshot.batches if batch.key]
     # An earlier release did not record a batch's key. Proof is costly, so it is sought only if that column repeats.
     possible = [batch for batch in snapshot.batches if batch.key is None and search.may_have_key(batch)]
@@ -43,7 +47,7 @@ def refuse_repeated_keys(context: Context, snapshot: Snapshot, is_over: Callable
     if repeat:
         from kestrel.io.keys import REMEDY
 
-        raise JobFailedError(
+        raise RepeatedKey(
             f"{repeat} of dataset {snapshot.dataset}: remove {repeat.second} with `kestrel drop`, ingest it again, "
             f"and run under a new job id; {REMEDY}"
         )
@@ -53,11 +57,15 @@ def _owner(batch: Batch) -> str:
     return f"batch {batch.name}"
 
 
-class _Search:
+class BatchReader:
     """Reads batches of one dataset, for as long as the job is this coordinator's."""
 
     def __init__(self, context: Context, dataset: str, is_over: Callable[[], bool]):
         self._context, self._dataset, self._is_over = context, dataset, is_over
+
+    def is_keyed(self, batch: Batch) -> bool:
+        """Whether its first kept column stands in for ids."""
+        return bool(batch.key) or (batch.key is None and self.may_have_key(batch) and self.has_key(batch))
 
     def may_have_key(self, batch: Batch) -> bool:
         """Whether its rows are numbered, and its first kept column has a key's type."""
@@ -65,9 +73,9 @@ class _Search:
             return False
         import numpy as np
 
-        folder = self._folder(batch)
+        folder = self.folder(batch)
         shard = next(filter(is_shard, folder.files))
-        some_id = self._patiently(batch, lambda: folder.read_ids(shard, np.zeros(1)))
+        some_id = self.patiently(batch, lambda: folder.read_ids(shard, np.zeros(1)))
         return int.from_bytes(some_id, "little") - first_row_number(batch.digest) in range(batch.points)
 
     def has_key(self, batch: Batch) -> bool:
@@ -77,11 +85,11 @@ class _Search:
         from kestrel.io import inputs
 
         def digest(file: DurableFile) -> int:
-            shard = self._table(batch, folder, file, ["id", "vector"])
+            shard = self.table(batch, folder, file, ["id", "vector"])
             numbers = shard["id"].to_numpy() - np.uint64(first_row_number(batch.digest))
             return int(inputs.from_memory(shard, numbers).validate(), 16)
 
-        folder = self._folder(batch)
+        folder = self.folder(batch)
         return sum(map(digest, filter(is_shard, folder.files))) % 2**128 != int(batch.digest, 16)
 
     def find_repeat(self, batches: list[Batch]) -> "Repeat | None":
@@ -93,21 +101,29 @@ class _Search:
 
         def files() -> Iterator[tuple[Batch, SealedFolder, DurableFile]]:
             for batch in batches:
-                folder = self._folder(batch)
+                folder = self.folder(batch)
                 yield from ((batch, folder, file) for file in folder.files if not is_shard(file))
 
         def keys_in(place: tuple[Batch, SealedFolder, DurableFile]) -> list[tuple[str, "pa.Array"]]:
-            table = self._table(*place, [place[0].kept_order[0]])
+            table = self.table(*place, [place[0].kept_order[0]])
             return [(_owner(place[0]), chunk) for chunk in table.column(0).chunks]
 
         def read() -> Iterator[tuple[str, "pa.Array"]]:
             return (run for runs in in_parallel(keys_in, files(), _FILES_AT_ONCE) for run in runs)
 
+        return self.with_scratch(
+            lambda folder: keys.find_repeat(read, sum(batch.points for batch in batches), folder)
+        )
+
+    def with_scratch(self, search: Callable[[Path], Answer]) -> Answer:
+        """Gives `search` a folder with room for 8 bytes a point."""
+        from kestrel.io import keys
+
         # The temporary folder may be small, or in memory. But one full disk must not get every job refused.
         folders = [Path(self._context.node.dir), Path(tempfile.gettempdir())]
         for folder in folders:
             try:
-                return keys.find_repeat(read, sum(batch.points for batch in batches), folder)
+                return search(folder)
             except keys.ScratchError as error:
                 reason = error
         raise JobFailedError(
@@ -115,19 +131,22 @@ class _Search:
             f"free 8 bytes for each point in {folders[0]} on {self._context.node.name}, and run the job again"
         )
 
-    def _folder(self, batch: Batch) -> SealedFolder:
+    def folder(self, batch: Batch) -> SealedFolder:
+        """The batch's files."""
         owner = f"{_owner(batch)} of dataset {self._dataset}"
         remedy = f"`kestrel drop {self._dataset} {batch.name}`, ingest it again, and run under a new job id"
         return SealedFolder(self._context.config, self._context.etcd, batch.folder, owner, remedy)
 
-    def _table(self, batch: Batch, folder: SealedFolder, file: DurableFile, names: list[str]) -> "pa.Table":
+    def table(self, batch: Batch, folder: SealedFolder, file: DurableFile, names: list[str]) -> "pa.Table":
+        """These columns of one of the batch's files."""
         import pyarrow as pa
         import pyarrow.parquet as pq
 
-        data = self._patiently(batch, lambda: folder.fetch(file))
+        data = self.patiently(batch, lambda: folder.fetch(file))
         return pq.ParquetFile(pa.BufferReader(data)).read(names, use_threads=False)
 
-    def _patiently(self, batch: Batch, read: Callable[[], Answer]) -> Answer:
+    def patiently(self, batch: Batch, read: Callable[[], Answer]) -> Answer:
+        """Tries `read` again for as long as a job may stall."""
         deadline = time.monotonic() + self._context.config.settings.stall_seconds
         while not self._is_over():
             try:

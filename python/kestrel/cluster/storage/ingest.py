@@ -3,6 +3,7 @@
 import contextlib
 from collections.abc import Callable
 from datetime import UTC, datetime
+from functools import partial
 from typing import NamedTuple
 
 from kestrel import _native
@@ -59,7 +60,11 @@ class _Repeats:
         if any(batch.digest == self._digest for batch in batches):
             return self._digest, [none_added]
         kept, points = self._kept, self._source.points
-        alike = [batch for batch in batches if batch.kept == kept.types and batch.points == points.rows]
+        alike = [
+            batch
+            for batch in batches
+            if batch.kept.keys() == kept.types.keys() and batch.points == points.rows
+        ]
         if self.has_ids:
             # Rows' numbers have always had the engine's type, so a batch of any other came with its own ids.
             alike = [batch for batch in alike if batch.id_type == ENGINE_ID_TYPE]
@@ -137,7 +142,7 @@ def ingest(
     with contextlib.ExitStack() as stack:
         for _ in range(_ATTEMPTS):
             if not offer:
-                matched = _matched(etcd, dataset, source)
+                matched = _in_known_types(etcd, dataset, _matched(etcd, dataset, source))
             with Session(etcd, _LEASE_SECONDS) as session:
                 upload = Upload(config, session, dataset, matched.points)
                 try:
@@ -181,6 +186,22 @@ def _matched(etcd: Etcd, dataset: str, source: Source) -> Source:
                 f"another order than the dataset's; `kestrel drop {dataset} {batch.name}`, and ingest them again"
             )
     return with_key_as_stored(matched)
+
+
+def _in_known_types(etcd: Etcd, dataset: str, source: Source) -> Source:
+    """The input with its kept columns cast to the dataset's types, but for those whose own type is wider."""
+    if not (kept := source.kept) or not (batches := datasets.batches_so_far(etcd, dataset)[0]):
+        return source
+    from kestrel.io import drift
+    from kestrel.io.kept import KeptColumns, types_of
+
+    known = drift.widest(batch.kept for batch in batches)
+    types = drift.widest([known, types_of(kept.schema)])
+    datasets.check_kept(dataset, known, types_of(schema := drift.schema_in(kept.schema, types)))
+    if schema == kept.schema:
+        return source
+    cast = partial(drift.piece_in, types=types, owner=f"dataset {dataset}")
+    return source._replace(kept=KeptColumns(schema, kept.key, lambda: map(cast, kept.pieces())))
 
 
 def _validated(
@@ -286,6 +307,10 @@ def _add(
     if offer.kept.files and room.folder != upload.folder:
         folder = SealedFolder(config, etcd, room.folder, f"batch {room.name}", remedy)
         stored = (folder.fetch(file) for file in folder.files if not is_shard(file))
+        if room.kept != offer.kept.types:
+            from kestrel.io.drift import file_in
+
+            stored = (file_in(data, offer.kept.types, "the input") for data in stored)
         if column := kept_files.changed_column(offer.kept, stored):
             raise ConflictError(
                 f"these points are batch {room.name}, which has other values of {column}; to correct them, {remedy}"

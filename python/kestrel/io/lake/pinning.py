@@ -57,6 +57,10 @@ class PinnedFile(NamedTuple):
         return store.Reader(self.object, self.blocks)
 
 
+class EmptyTable(InputError):
+    """A snapshot of a table has no files."""
+
+
 class PinnedPath(NamedTuple):
     """What one path stood for."""
 
@@ -94,7 +98,7 @@ def _pin_table(table: tables.TableSnapshot) -> PinnedPath:
             PinnedFile(found, table.columns, table.files[url], table.partitions[url], members=table.members)
         )
     if not files:
-        raise InputError(f"{table.name} has no rows; give at least one point")
+        raise EmptyTable(f"{table.name} has no rows; give at least one point")
     return PinnedPath(table.name, files, is_table=True)
 
 

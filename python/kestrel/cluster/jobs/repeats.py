@@ -1,0 +1,173 @@
+"""Every id or key that several batches share, and the shards that a job with `--on-repeat first` reads in their place."""
+
+import itertools
+from collections import defaultdict
+from collections.abc import Callable, Iterator, Sequence
+from dataclasses import replace
+from pathlib import Path
+from typing import Any, NamedTuple
+
+import numpy as np
+import pyarrow as pa
+
+from kestrel import _native
+from kestrel.cluster import membership
+from kestrel.cluster.catalog.manifest import Batch, DurableFile, Shard, Snapshot, is_shard
+from kestrel.cluster.context import Context
+from kestrel.cluster.jobs.repeated_keys import BatchReader
+from kestrel.cluster.storage.reading import SealedFolder
+from kestrel.core.parallel import in_parallel
+from kestrel.core.text import texts
+from kestrel.errors import JobFailedError, UnavailableError
+from kestrel.io import inputs, keys
+from kestrel.results.id_set import IdSet
+
+#: A job leaves out no more rows than this. Its report lists them, and must fit in one request to etcd.
+REPEATS_MAX = 20_000
+#: An error names up to this many.
+_NAMED_MAX = 1000
+_FILES_AT_ONCE = 4
+
+
+class Repeat(NamedTuple):
+    """A row whose id or key an earlier batch has."""
+
+    batch: str
+    id: int
+    #: Its id or its key, as an error shows it.
+    name: str
+
+
+class _Piece(NamedTuple):
+    """The rows of one file. Equal `names` have equal `numbers`."""
+
+    batch: str
+    ids: np.ndarray
+    names: pa.Array
+    numbers: np.ndarray
+
+
+class Repeats:
+    """The repeats in one snapshot. Making one reads every id or key, with 8 bytes for each on this node's disk.
+
+    It stops once it has found more than `REPEATS_MAX`. Every method raises `TurnEnded` once `is_over`.
+    """
+
+    def __init__(self, context: Context, snapshot: Snapshot, is_over: Callable[[], bool]) -> None:
+        self._context, self._snapshot, self._reader = (
+            context,
+            snapshot,
+            BatchReader(context, snapshot.dataset, is_over),
+        )
+        keyed = list(filter(self._reader.is_keyed, snapshot.batches))
+        plain = [batch for batch in snapshot.batches if batch not in keyed]
+        found = itertools.chain(self._among(plain, in_shards=True), self._among(keyed, in_shards=False))
+        self.found = list(itertools.islice(found, REPEATS_MAX + 1))
+
+    def _among(self, batches: Sequence[Batch], *, in_shards: bool) -> Iterator[Repeat]:
+        def read() -> Iterator[_Piece]:
+            folders = ((batch, self._reader.folder(batch)) for batch in batches)
+            files = (
+                (*pair, file) for pair in folders for file in pair[1].files if is_shard(file) == in_shards
+            )
+            return in_parallel(lambda place: self._piece(*place), files, _FILES_AT_ONCE)
+
+        def suspects(scratch: Path) -> np.ndarray:
+            runs = keys._repeated(
+                (piece.numbers for piece in read()), sum(batch.points for batch in batches), scratch
+            )
+            return np.fromiter(
+                itertools.islice(itertools.chain.from_iterable(runs), 2 * REPEATS_MAX), np.uint64
+            )
+
+        # `ingest` has looked within each batch.
+        if len(batches) < 2 or not len(numbers := IdSet(self._reader.with_scratch(suspects))):
+            return
+        seen = set()
+        for piece in read():
+            rows, _ = numbers.find(piece.numbers)
+            for point, name in zip(piece.ids[rows].tolist(), texts(piece.names.take(rows)), strict=True):
+                if name in seen:
+                    yield Repeat(piece.batch, point, name if in_shards else repr(name))
+                seen.add(name)
+
+    def _piece(self, batch: Batch, folder: SealedFolder, file: DurableFile) -> _Piece:
+        if is_shard(file):
+            ids = np.frombuffer(
+                self._reader.patiently(batch, lambda: folder.read_ids(file, np.arange(file.rows))), np.uint64
+            )
+            return _Piece(batch.name, ids, pa.array(ids), ids)
+        rows = self._reader.table(batch, folder, file, ["id", batch.kept_order[0]]).drop_null()
+        names = rows[batch.kept_order[0]].combine_chunks()
+        return _Piece(batch.name, rows["id"].to_numpy(), names, keys.hashes(names))
+
+    def listed(self) -> str:
+        """What follows an error that names one of them."""
+        if len(self.found) > REPEATS_MAX:
+            return f"; over {REPEATS_MAX:,} rows are repeats, which is too many for --on-repeat first"
+        names = list(dict.fromkeys(repeat.name for repeat in self.found))
+        shown = ", ".join(names[:_NAMED_MAX]) + ", ..." * (len(names) > _NAMED_MAX)
+        return f"; or count each repeat once, with --on-repeat first ({len(names):,} in all: {shown})"
+
+    def left_out(self, folder: str) -> tuple[Snapshot, list[dict[str, Any]]]:
+        """The snapshot without them, and what its report says of that. Shards that held any are stored again in `folder`."""
+        snapshot, by_batch = self._snapshot, defaultdict(list)
+        for repeat in self.found:
+            by_batch[repeat.batch].append(repeat.id)
+        if len(self.found) > REPEATS_MAX:
+            worst = max(by_batch, key=lambda name: len(by_batch[name]))
+            raise JobFailedError(
+                f"over {REPEATS_MAX:,} rows of dataset {snapshot.dataset} repeat earlier ones, which is too many to leave out: "
+                f"`kestrel drop {snapshot.dataset} {worst}`, ingest it again without them, and run under a new job id"
+            )
+        sources = {
+            batch.name: (batch, self._reader.folder(batch))
+            for batch in snapshot.batches
+            if batch.name in by_batch
+        }
+
+        def without(numbered: tuple[int, Shard]) -> tuple[Shard | None, list[int]]:
+            number, shard = numbered
+            if shard.batch not in sources:
+                return shard, []
+            (batch, source), unwanted = sources[shard.batch], np.array(by_batch[shard.batch], np.uint64)
+            ids = self._piece(batch, source, shard.file).ids
+            is_repeat = np.isin(ids, unwanted)
+            if (count := is_repeat.sum()) in (0, len(ids)):
+                return None if count else shard, ids[is_repeat].tolist()
+            rows = self._reader.table(batch, source, shard.file, ["id", "vector"]).filter(~is_repeat)
+            data, name = inputs.from_memory(rows).shard(0, len(rows)), f"stand-in-{number:05}.parquet"
+            file = self._reader.patiently(
+                batch, lambda: self._store(folder, shard.file._replace(name=name, rows=len(rows)), data)
+            )
+            return Shard(shard.batch, folder, file), ids[is_repeat].tolist()
+
+        outcomes = list(in_parallel(without, enumerate(snapshot.shards), 2))
+        batches = [
+            replace(batch, points=batch.points - len(by_batch[batch.name])) for batch in snapshot.batches
+        ]
+        notes = [
+            {"batch": shard.batch, "shard": shard.file.name, "ids": sorted(ids)}
+            for shard, (_, ids) in zip(snapshot.shards, outcomes, strict=True)
+            if ids
+        ]
+        return replace(snapshot, batches=batches, shards=[shard for shard, _ in outcomes if shard]), notes
+
+    def _store(self, folder: str, file: DurableFile, data: bytes) -> DurableFile:
+        """Puts `data` on as many hosts as `file` has, and on the same nodes if they take it."""
+        members, client, holders = (
+            membership.members(self._context.etcd),
+            self._context.config.store_client(),
+            {},
+        )
+        for node in sorted(members, key=lambda node: node not in file.nodes):
+            if members[node].host in holders:
+                continue
+            try:
+                stored = client.put(members[node].peer, file.path(folder), data)
+            except _native.StoreError:
+                continue
+            holders[members[node].host] = node
+            if len(holders) == len(file.nodes):
+                return file._replace(size=len(data), checksum=stored.checksum, nodes=tuple(holders.values()))
+        raise UnavailableError("too few hosts can store a shard without its repeats")

@@ -1,0 +1,213 @@
+"""`ingest --reject-to`: sets a feed's few bad rows aside, so that the rest can be taken."""
+
+import contextlib
+import csv
+import io
+import os
+import tempfile
+from collections.abc import Iterator, Sequence
+from pathlib import Path
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.compute as pc
+import pyarrow.parquet as pq
+
+from kestrel.core.files import write_for_user
+from kestrel.core.options import whole_number
+from kestrel.core.parallel import in_parallel
+from kestrel.core.text import texts
+from kestrel.core.units import format_count
+from kestrel.errors import ConflictError, InputError
+from kestrel.io import keys
+from kestrel.io.feeds import Rejects
+from kestrel.io.kept import is_key
+from kestrel.io.lake import copies, listing, store
+from kestrel.io.lake.pinning import ParquetRows, PinnedFile
+from kestrel.io.source import Reading
+
+#: What may be wrong with a row. Its place here is its code.
+_FAULTS = (
+    "",
+    "its id is null",
+    "its id is negative",
+    "its vector is missing, or holds a value that is null or not finite",
+    "its vector is zero",
+    "its vector has another dimension than most",
+    "an earlier row has its id",
+)
+_GOOD, _NULL_ID, _NEGATIVE_ID, _NOT_FINITE, _ZERO, _OTHER_DIM, _REPEATED = range(len(_FAULTS))
+
+
+class _File:
+    """One Parquet file of the feed, with a verdict on each row."""
+
+    def __init__(self, path: str, reading: Reading, keep: Sequence[str]) -> None:
+        if not (found := store.head(path)):
+            raise InputError(f"{path}: no such file or folder; check the path")
+        self.path, self.found, self._pinned = path, found, PinnedFile(found)
+        rows = None if listing.matrix_suffix(found) else ParquetRows(self._pinned)
+        if rows is None or rows.spelling(reading.id_column) not in rows.schema.names:
+            raise InputError(
+                f"{path} has no column of ids, so leaving a row out would renumber the rest; add one, or drop --reject-to"
+            )
+        own = [reading.id_column, *reading.vector_column.split(",")]
+        self.names = list(dict.fromkeys([*own, *keep]))
+        for name in (name for name in self.names if rows.spelling(name) not in rows.schema.names):
+            raise InputError(f"{path} has no column {name!r}, only {', '.join(rows.schema.names)}")
+        rows.require_kept(list(keep))
+        self.ids: list[pa.Array] = []
+        self.faults, self.dims, start = np.zeros(rows.rows, np.uint8), np.zeros(rows.rows, np.int32), 0
+        for batch in rows.batches(own, 0, rows.rows) if rows.rows else ():
+            some = slice(start, start := start + len(batch))
+            try:
+                self.faults[some], self.dims[some] = _judge(batch, reading.metric)
+            except pa.ArrowException:
+                raise InputError(
+                    f"{path}: {reading.vector_column} holds neither numbers nor lists of them"
+                ) from None
+            self.ids.append(batch[0])
+
+    def split(self, good: Path) -> list[list[object]]:
+        """Writes the good rows to a new file, and returns the others as they are listed."""
+        bad, start, writer = [], 0, None
+        with contextlib.ExitStack() as stack:
+            for batch in ParquetRows(self._pinned).batches(self.names, 0, len(self.faults)):
+                places = np.flatnonzero(self.faults[start : (start := start + len(batch))]).tolist()
+                writer = writer or stack.enter_context(
+                    pq.ParquetWriter(good, batch.schema, compression="none", use_dictionary=False)
+                )
+                # Slices work for every type, which a filter does not.
+                runs = zip([0, *(place + 1 for place in places)], [*places, len(batch)], strict=True)
+                writer.write_table(pa.Table.from_batches([batch[first:stop] for first, stop in runs]))
+                bad += [batch.slice(place, 1) for place in places]
+        cells = zip(*map(texts, pa.Table.from_batches(bad).columns), strict=True)
+        rows = np.flatnonzero(self.faults)
+        return [
+            [self.path, row, _FAULTS[self.faults[row]], *own] for row, own in zip(rows, cells, strict=True)
+        ]
+
+
+def _judge(batch: pa.RecordBatch, metric: str) -> tuple[np.ndarray, np.ndarray]:
+    """The fault that each row has by itself, and its dimension. The first column has the ids."""
+    ids, *columns = batch.columns
+    dims, is_unfit, has_length = (
+        np.zeros(len(batch), np.int32),
+        np.zeros(len(batch), bool),
+        np.zeros(len(batch), bool),
+    )
+    for column in (getattr(each, "storage", each) for each in columns):
+        is_list = pa.types.is_nested(column.type)
+        lengths = pc.list_value_length(column).fill_null(0).to_numpy() if is_list else np.ones_like(dims)
+        values = (
+            (column.flatten() if is_list else column)
+            .cast(pa.float32(), safe=False)
+            .to_numpy(zero_copy_only=False)
+        )
+        is_unfit[np.searchsorted(lengths.cumsum(), np.flatnonzero(~np.isfinite(values)), "right")] = True
+        if metric == "cosine":
+            has_length[np.arange(len(batch)).repeat(lengths)[values != 0]] = True
+        dims += lengths
+    faults = np.where(
+        is_unfit | (dims == 0), _NOT_FINITE, np.where(has_length | (metric != "cosine"), _GOOD, _ZERO)
+    )
+    if pa.types.is_integer(ids.type):
+        faults[ids.fill_null(0).to_numpy() < 0] = _NEGATIVE_ID
+        faults[np.asarray(ids.is_null())] = _NULL_ID
+    return faults, dims
+
+
+def _judge_together(files: list[_File]) -> None:
+    """Marks the rows that are bad only beside the others."""
+    faults, dims = (np.concatenate([getattr(file, name) for file in files]) for name in ("faults", "dims"))
+    faults[(faults == _GOOD) & (dims != np.bincount(dims[faults == _GOOD], minlength=1).argmax())] = (
+        _OTHER_DIM
+    )
+    numbers = np.concatenate(
+        [np.zeros(0, np.uint64), *(_as_numbers(ids) for file in files for ids in file.ids)]
+    )
+    is_named = np.concatenate(
+        [np.zeros(0, bool), *(np.asarray(ids.is_valid()) for file in files for ids in file.ids)]
+    )
+    rows = np.flatnonzero((faults == _GOOD) & is_named)
+    ordered = np.sort(numbers[rows])
+    rows = rows[np.isin(numbers[rows], ordered[1:][ordered[1:] == ordered[:-1]])]
+    faults[np.delete(rows, np.unique(numbers[rows], return_index=True)[1])] = _REPEATED
+    for file, own in zip(
+        files, np.split(faults, np.cumsum([len(file.faults) for file in files])), strict=False
+    ):
+        file.faults = own
+
+
+def _as_numbers(ids: pa.Array) -> np.ndarray:
+    if is_key(ids.type):
+        return keys.hashes(ids)
+    if not pa.types.is_integer(ids.type):
+        raise InputError(f"the ids are {ids.type}; give integers, strings or UUIDs")
+    return ids.fill_null(0).to_numpy().astype(np.uint64)
+
+
+@contextlib.contextmanager
+def sifted(
+    paths: Sequence[str | os.PathLike[str]], reading: Reading, keep: Sequence[str], rejects: Rejects
+) -> Iterator[Sequence[str | os.PathLike[str]]]:
+    """Yields local paths that hold the good rows of `paths`, once the others are listed in the file of rejects.
+
+    Only the files that have a bad row are copied. Raises `InputError` if there are too many, or no good ones.
+    """
+    if (count_max := whole_number("max rejects", rejects.count_max)) < 0:
+        raise InputError(f"max rejects is {count_max}: give 0 or more")
+    if any(Path(rejects.path).resolve().is_relative_to(Path(path).resolve()) for path in paths):
+        raise InputError(f"{rejects.path} would be part of the input; put the rejects elsewhere")
+    with (
+        copies.of_inputs(paths, reading[:2], keep) as local,
+        tempfile.TemporaryDirectory(prefix="kestrel-") as folder,
+    ):
+        names = listing.local_files(local)
+        files = list(in_parallel(lambda path: _File(path, reading, keep), names, 4))
+        _judge_together(files)
+        spoilt = {
+            file: Path(folder, f"{number}.parquet") for number, file in enumerate(files) if file.faults.any()
+        }
+        count, total = (
+            sum(int(np.count_nonzero(file.faults)) for file in spoilt),
+            sum(len(file.faults) for file in files),
+        )
+        if count > count_max or count == total > 0:
+            row = np.flatnonzero((first := next(iter(spoilt))).faults)[0]
+            limit = f"and --max-rejects is {count_max}" if count > count_max else "which is all"
+            raise InputError(
+                f"{count:,} of {total:,} rows are bad, {limit}; the first is row {row} of {first.path}: {_FAULTS[first.faults[row]]}"
+            )
+        listed = [
+            row for rows in in_parallel(lambda file: file.split(spoilt[file]), spoilt, 4) for row in rows
+        ]
+
+        def has_changed() -> bool:
+            return listing.local_files(local) != names or any(
+                store.head(file.path) != file.found for file in files
+            )
+
+        if has_changed():
+            raise InputError("the input was changed while it was read; start again once nothing writes to it")
+        write_for_user(
+            Path(rejects.path), _encoded(rejects.path, ["_file", "_row", "_fault", *files[0].names], listed)
+        )
+        if count:
+            rejects.warn(
+                f"{format_count(count, 'bad row')} of {total:,} left out, and listed in {rejects.path}"
+            )
+        yield [spoilt.get(file, file.path) for file in files] if count else local
+        if count and has_changed():
+            raise ConflictError(
+                "the input was changed while its good rows were stored; drop the batch, and ingest it again"
+            )
+
+
+def _encoded(path: str | os.PathLike[str], header: list[str], rows: list[list[object]]) -> bytes:
+    if os.fspath(path).endswith(".parquet"):
+        table = pa.table({name: [row[at] for row in rows] for at, name in enumerate(header)})
+        pq.write_table(table, data := io.BytesIO())
+        return data.getvalue()
+    csv.writer(text := io.StringIO()).writerows([header, *rows])
+    return text.getvalue().encode(errors="surrogateescape")
