@@ -107,7 +107,9 @@ def test_the_page_shows_every_task_and_every_score(scored, tmp_path, width):
     assert [float(row[1].replace(",", "")) for row in page["outliers"]] == pytest.approx(
         top["score"].to_pylist(), rel=1e-3
     )
-    assert [(row[0], row[3]) for row in page["groups"]] == [(str(DUPLICATES), str(POINTS - DUPLICATES))]
+    assert [(row[0], row[1], row[4]) for row in page["groups"]] == [
+        ("1", str(DUPLICATES), str(POINTS - DUPLICATES))
+    ]
     assert page["sections"][:3] == ["groups", "outliers", "timeline"]
 
 

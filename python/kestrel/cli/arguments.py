@@ -119,13 +119,31 @@ def add_ranking_options(parser: argparse.ArgumentParser) -> None:
     add = parser.add_argument_group(
         "which points to list; their scores still compare them with all"
     ).add_argument
-    add("--batch", action="append", metavar="NAME", help="only those of this batch; repeat it for more")
+    add(
+        "--batch",
+        action="append",
+        metavar="NAME",
+        help="only those of this batch, or of all that match a name with *; repeat it for more",
+    )
     add(
         "--where",
         action="append",
         default=[],
-        metavar="COLUMN=VALUE",
-        help="only those with this kept value; repeat it to allow more values, or to test more columns",
+        metavar="CONDITION",
+        help="only those with COLUMN=VALUE, or that pass a comparison such as 'amount > 100'; "
+        "repeat it to allow more values, or to test more columns",
+    )
+    add(
+        "--exclude",
+        action="append",
+        default=[],
+        metavar="COLUMN=@FILE",
+        help="not those with a value in this file: one on each line, or CSV or Parquet with that column; or COLUMN=VALUE",
+    )
+    add(
+        "--new-since",
+        metavar="ID",
+        help="not those that this earlier job or folder lists with the same options",
     )
     add(
         "--by", metavar="COLUMN", help="each value of this kept column once, with its worst point and a count"
@@ -134,14 +152,18 @@ def add_ranking_options(parser: argparse.ArgumentParser) -> None:
 
 def ranking(arguments: argparse.Namespace) -> dict:
     """The keywords of `outliers` that `add_ranking_options` describes."""
-    where = {}
-    for condition in arguments.where:
-        name, equals, value = condition.partition("=")
+    from kestrel.io.value_list import read_values
+
+    exclude = {}
+    for text in arguments.exclude:
+        name, equals, value = text.partition("=")
         if not equals:
-            raise InputError(f"--where is {condition!r}; give a column and a value, such as day=2026-03-01")
-        # A null is listed as an empty text is.
-        where.setdefault(name, []).extend([value] if value else ["", None])
-    return {"where": where, "batch": arguments.batch, "by": arguments.by}
+            raise InputError(f"--exclude is {text!r}; give a column and a file, such as card_id=@frozen.csv")
+        values = read_values(value[1:], name) if value.startswith("@") else [value] if value else ["", None]
+        exclude.setdefault(name, []).extend(values)
+    earlier = None if arguments.new_since is None else open_result(arguments, arguments.new_since)
+    chosen = {name: getattr(arguments, name) for name in ("where", "batch", "by")}
+    return chosen | {"exclude": exclude, "new_since": earlier}
 
 
 def add_cluster_option(parser: argparse.ArgumentParser) -> None:
@@ -176,12 +198,12 @@ def add_result_argument(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("source", metavar="ID", help="a job, or a folder written by `knn` or `export`")
 
 
-def open_result(arguments: argparse.Namespace):
-    """The `JobResult` or `FolderResult` that `add_result_argument` names."""
+def open_result(arguments: argparse.Namespace, source: str | None = None):
+    """The `JobResult` or `FolderResult` that `source` names, or else `add_result_argument`."""
     from kestrel.core.result_format import REPORT_NAME
     from kestrel.results.folder import FolderResult
 
-    source = arguments.source
+    source = arguments.source if source is None else source
     has_cluster = arguments.cluster or os.environ.get("KESTREL_CLUSTER")
     # A job's id has no slash. An explicit --cluster means the job, even beside a folder of its name.
     if "/" in source or not has_cluster:
@@ -198,7 +220,7 @@ def _job_or_folder(arguments: argparse.Namespace, folder):
     from kestrel.cluster.catalog.records import JOBS
     from kestrel.cluster.storage.results import JobResult
 
-    name = arguments.source
+    name = folder.name
     try:
         config, etcd = connect(arguments)
         job = JobResult(config, etcd, name)

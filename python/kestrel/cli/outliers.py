@@ -1,19 +1,15 @@
-"""`kestrel outliers`: the points with the highest scores, and the groups of near-duplicates."""
+"""`kestrel outliers`, `groups`, `explain` and `score`: what can be asked of a result with scores."""
 
-import contextlib
-import io
 import sys
 
 from kestrel.cli import arguments as shared
-from kestrel.cli.table import print_table
-from kestrel.core.files import write_for_user
+from kestrel.cli import output
 
-_NEIGHBOURS_SHOWN = 3
 _GROUPS_SHOWN = 10
 
 
 def register(commands) -> None:
-    """Adds `outliers` to the commands."""
+    """Adds those four to the commands."""
     parser = shared.add_cluster_command(
         commands,
         "outliers",
@@ -24,72 +20,100 @@ def register(commands) -> None:
     )
     shared.add_result_argument(parser)
     parser.add_argument("--top", type=int, default=5000, metavar="N", help="default: %(default)s")
-    parser.add_argument(
-        "--format", choices=["table", "csv", "parquet"], help="default: by where the output goes"
-    )
-    parser.add_argument("--output", metavar="FILE", help="write here; a name ending in .parquet gets Parquet")
+    output.add_options(parser)
     shared.add_ranking_options(parser)
     parser.add_argument("--quiet", action="store_true", help="leave out the groups")
+
+    parser = shared.add_cluster_command(
+        commands,
+        "groups",
+        _groups,
+        "list the groups of near-duplicates, and whose points they are",
+        "Needs a job run with --scores. Groups are numbered from 1, largest first. Prints CSV when piped.",
+    )
+    shared.add_result_argument(parser)
+    parser.add_argument("--members", type=int, metavar="GROUP", help="list the points of this group")
+    parser.add_argument(
+        "--by", metavar="COLUMN", help="count a group's points for each value of this kept column"
+    )
+    output.add_options(parser)
+
+    parser = shared.add_cluster_command(
+        commands,
+        "explain",
+        _explain,
+        "show why a card is listed: its worst points, their measures and their neighbours",
+        "Needs a job run with --scores. Prints CSV when piped, with a row for each point and for each of its neighbours.",
+    )
+    shared.add_result_argument(parser)
+    add = parser.add_argument
+    add("--where", action="append", required=True, metavar="CONDITION", help="such as card_id=4711, or id=42")
+    add("--batch", action="append", metavar="NAME", help="only points of this batch; repeat it for more")
+    add("--top", type=int, default=3, metavar="N", help="how many points (default: %(default)s)")
+    output.add_options(parser)
+
+    parser = shared.add_cluster_command(
+        commands,
+        "score",
+        _score,
+        "find the neighbours and scores of late points, without running a job again",
+        "Each new point is searched for among the points of a job that was run with --scores, and ranked among them. "
+        "The job's result does not change. Prints CSV when piped.",
+    )
+    shared.add_result_argument(parser)
+    parser.add_argument("new", nargs="+", metavar="INPUT", help="the new points")
+    parser.add_argument(
+        "--points", action="append", metavar="INPUT", help="for a folder, the input that it was made from"
+    )
+    shared.add_input_options(parser)
+    shared.add_keep_option(parser)
+    output.add_options(parser)
 
 
 def _run(arguments) -> None:
     result = shared.open_result(arguments)
     found = result.outliers(arguments.top, **shared.ranking(arguments))
-    form = arguments.format or _default_format(arguments.output)
     if not arguments.quiet:
         _print_groups(result.report["duplicate_groups"])
-    with contextlib.redirect_stdout(
-        io.TextIOWrapper(io.BytesIO()) if arguments.output else sys.stdout
-    ) as out:
-        {"table": _print_table, "csv": _print_csv, "parquet": _print_parquet}[form](found)
-        out.flush()
-    if arguments.output:
-        write_for_user(arguments.output, out.buffer.getvalue())
+    if arguments.batch and not len(found):
+        print(f"note: no point of batch {' or '.join(arguments.batch)} is listed", file=sys.stderr)
+    output.write(arguments, found)
 
 
-def _default_format(output: str | None) -> str:
-    if output:
-        return "parquet" if output.endswith(".parquet") else "csv"
-    return "table" if sys.stdout.isatty() else "csv"
+def _groups(arguments) -> None:
+    output.write(arguments, shared.open_result(arguments).groups(arguments.members, by=arguments.by))
 
 
-def _print_csv(found) -> None:
-    from kestrel.core.text import texts
-
-    columns = {name: texts(found[name]) for name in found.column_names[:-2]}
-    columns["neighbors"] = (" ".join(map(str, ids)) for ids in found["neighbors"].to_pylist())
-    for row in [columns, *zip(*columns.values(), strict=True)]:
-        print(",".join(map(_csv_field, row)))
+def _explain(arguments) -> None:
+    found = shared.open_result(arguments).explain(arguments.where, arguments.top, batch=arguments.batch)
+    output.write(arguments, found, _print_explanation)
 
 
-def _csv_field(text: str) -> str:
-    """Quotes whatever any reader might take for the end of a row. The `csv` module may leave a carriage return bare."""
-    is_plain = text.isprintable() and "," not in text and '"' not in text
-    return text if is_plain else '"' + text.replace('"', '""') + '"'
+def _score(arguments) -> None:
+    names = "points", "keep", "id_column", "vector_column", "round_float64"
+    options = {name: getattr(arguments, name) for name in names}
+    output.write(arguments, shared.open_result(arguments).score(arguments.new, **options))
 
 
-def _print_table(found) -> None:
-    from kestrel.core.text import printable, short_number, texts
+def _print_explanation(found) -> None:
+    from kestrel.core.text import short_number
+    from kestrel.report.findings import REASONS
 
-    def some(neighbors: list[int]) -> str:
-        more = " ..." if len(neighbors) > _NEIGHBOURS_SHOWN else ""
-        return " ".join(map(str, neighbors[:_NEIGHBOURS_SHOWN])) + more
-
-    columns = {name: map(printable, texts(found[name])) for name in found.column_names[:-3]}
-    columns["score"], columns["k-distance"] = (
-        map(short_number, found[name].to_pylist()) for name in ("score", "k_distance")
-    )
-    columns["neighbours"] = map(some, found["neighbors"].to_pylist())
-    if rows := [dict(zip(columns, row, strict=True)) for row in zip(*columns.values(), strict=True)]:
-        print_table(rows)
-    else:
-        print("no point matches")
-
-
-def _print_parquet(found) -> None:
-    import pyarrow.parquet as pq
-
-    pq.write_table(found, sys.stdout.buffer)
+    length = len(found) // len(found[0].unique())
+    for start in range(0, len(found), length):
+        rows = found.slice(start, length).remove_column(0)
+        (point,) = rows.select(["id", "score", "reason"])[:1].to_pylist()
+        print(
+            "\n" * bool(start)
+            + f"id {point['id']} scores {short_number(point['score'])}, as {REASONS[point['reason']]}"
+        )
+        own, *theirs = rows["k_distance"].to_pylist()
+        if theirs:
+            print(
+                f"its neighbours lie {short_number(rows[1][1].as_py())} to {short_number(own)} away, "
+                f"and their own k-distances average {short_number(sum(theirs) / len(theirs))}"
+            )
+        output.print_columns(rows)
 
 
 def _print_groups(groups: list[dict]) -> None:
@@ -103,5 +127,5 @@ def _print_groups(groups: list[dict]) -> None:
             + (likeness if group["k_distance"] else f"equal id {group['id']}")
         )
     if rest := groups[_GROUPS_SHOWN:]:
-        lines.append(f"  and {len(rest)} smaller ones, under `duplicate_groups` in the job's report")
+        lines.append(f"  and {len(rest)} smaller ones, which `kestrel groups` lists")
     print("\n".join(lines), file=sys.stderr)

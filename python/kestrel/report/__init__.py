@@ -19,7 +19,11 @@ def render(result, name: str, ranking: dict) -> str:
     report = result.report
     title = report.get("job", name)
     if report["scores"] or any(ranking.values()):
-        lists = findings.lists(result.rows, result.outliers(findings.OUTLIERS_SHOWN, **ranking), ranking)
+        # What is new is judged by the earlier list at its default length, and not by the few rows of this page.
+        length = {} if ranking.get("new_since") else {"top": findings.OUTLIERS_SHOWN}
+        lists = findings.lists(
+            result.rows, result.outliers(**length, **ranking)[: findings.OUTLIERS_SHOWN], ranking
+        )
         every_score = in_parallel(result.rows.scores_in, range(result.rows.part_count))
         scores = findings.distribution(every_score, report["scores"])
     else:

@@ -12,11 +12,16 @@ from kestrel.core.text import short_number, texts
 from kestrel.core.units import format_count
 from kestrel.report import neighbourhood
 from kestrel.report.markup import Markup, Scale, box, chart, round_colour, rule, section, table, tag, text
-from kestrel.results.ranking import RowReader, columns_of, count_name, kept_names, rows_of
+from kestrel.results.conditions import conditions
+from kestrel.results.groups import counts_by, has_members
+from kestrel.results.ranking import columns_of, rows_of, unused_name
+from kestrel.results.reader import RowReader, kept_names
 
 WIDTH, LEFT, RIGHT, TOP, BOTTOM = 530, 48, 510, 22, 202
 OUTLIERS_SHOWN = 20
 GROUPS_SHOWN = 3
+#: How many of its commonest values of the column `by` each group shows.
+VALUES_SHOWN = 5
 NEIGHBOURS_SHOWN = 20
 #: Longer values of kept columns are cut short.
 CELL_CHARACTERS_MAX = 60
@@ -82,9 +87,26 @@ def lists(result: RowReader, found: pa.Table, ranking: dict) -> list[Markup | No
     names, kept = kept_names(result.report), defaultdict(list)
     if names:
         ids = [*near, *(group["id"] for group in result.report["duplicate_groups"])]
-        columns = columns_of(result, pa.array(ids, pa.uint64()))
+        columns = columns_of(result, np.array(ids, np.uint64))
         kept |= zip(columns["id"].to_pylist(), _cells(columns, names), strict=True)
-    return [_groups(result.report, names, kept), _top(found, ranking, names, kept, rows)]
+    whose = _commonest(result, ranking["by"]) if ranking["by"] and has_members(result) else {}
+    return [_groups(result.report, names, kept, whose), _top(found, ranking, names, kept, rows)]
+
+
+def _commonest(result: RowReader, by: str) -> dict[str, list[str]]:
+    """A heading, and for each group its commonest values of `by` with their counts."""
+    numbers = range(1, len(result.report["duplicate_groups"]) + 1)
+    counts, cells = counts_by(result, numbers, by), []
+    for start, stop in itertools.pairwise(
+        [*np.searchsorted(counts["group"].to_numpy(), numbers), len(counts)]
+    ):
+        shown = _cells(counts[start:stop][:VALUES_SHOWN], ["value", "count"])
+        more = stop - start - len(shown)
+        cells.append(
+            ", ".join(f"{value} ({int(count):,})" for value, count in shown)
+            + f", and {more:,} more" * bool(more)
+        )
+    return {f"Commonest {by}": cells}
 
 
 def _cells(rows: pa.Table, names: Sequence[str]) -> list[list[str]]:
@@ -95,37 +117,40 @@ def _cells(rows: pa.Table, names: Sequence[str]) -> list[list[str]]:
     return [[cut(column[row]) for column in columns] for row in range(len(rows))]
 
 
-def _groups(report: dict, names: list[str], kept: Mapping[int, list[str]]) -> Markup | None:
-    def row(group: dict) -> list[object]:
+def _groups(
+    report: dict, names: list[str], kept: Mapping[int, list[str]], whose: dict[str, list[str]]
+) -> Markup | None:
+    def row(number: int, group: dict) -> list[object]:
         likeness = (
             f"within {group['k_distance']:.2g} of their neighbours" if group["k_distance"] else "all equal"
         )
         share = f"{group['points'] / report['points']:.2%}"
         return [
+            number,
             tag("b", f"{group['points']:,}"),
             share,
             likeness,
+            *(cells[number - 1] for cells in whose.values()),
             tag("code", group["id"]),
             *kept[group["id"]],
         ]
 
-    def listed(groups: list[dict]) -> Markup:
-        return table(
-            ["Points", "Share", "Likeness", "One of them: id", *names], map(row, groups), numeric=[0, 1]
-        )
+    def listed(groups: list[tuple[int, dict]]) -> Markup:
+        headings = ["Group", "Points", "Share", "Likeness", *whose, "One of them: id", *names]
+        return table(headings, itertools.starmap(row, groups), numeric=[0, 1, 2])
 
-    if not (found := report["duplicate_groups"]):
+    if not (found := list(enumerate(report["duplicate_groups"], 1))):
         return None
     body = [listed(found[:GROUPS_SHOWN])]
     if rest := found[GROUPS_SHOWN:]:
         body.append(tag("details", tag("summary", format_count(len(rest), "smaller group")), listed(rest)))
-    caption = "Vectors that are equal or nearly so, as a bot leaves them. Their scores are ordinary."
+    caption = "Vectors that are equal or nearly so, as a bot leaves them. Their scores are ordinary. “kestrel groups” lists their points."
     return section("groups", "Groups of near-duplicates", caption, body)
 
 
 def _top(found: pa.Table, ranking: dict, names: list[str], kept: Mapping, rows: Mapping[int, dict]) -> Markup:
     by = ranking["by"]
-    leading = [by, count_name(names)] if by else []
+    leading = [by, unused_name("count", names)] if by else []
     shown = [*leading, *(name for name in names if name != by)]
     points = found.select(["id", "score", "reason", "k_distance", "neighbors", "distances"]).to_pylist()
 
@@ -141,10 +166,11 @@ def _top(found: pa.Table, ranking: dict, names: list[str], kept: Mapping, rows: 
         numeric=[len(shown) + 1, len(shown) + 3],
         details=(_neighbours(point, names, kept, rows) for point in points),
     )
-    conditions = [f"batch {' or '.join(ranking['batch'])}"] if ranking["batch"] else []
-    for name, values in ranking["where"].items():
-        conditions.append(f"{name} = {' or '.join(value for value in values if value is not None)}")
-    title = "Top outliers" + f" by {by}" * bool(by) + "".join(f", {each}" for each in conditions)
+    terms = [f"batch {' or '.join(ranking['batch'])}"] if ranking["batch"] else []
+    terms += map(str, conditions(ranking["where"], ranking.get("exclude"), names))
+    if earlier := ranking.get("new_since"):
+        terms.append(f"new since {earlier.rows.name}")
+    title = "Top outliers" + f" by {by}" * bool(by) + "".join(f", {each}" for each in terms)
     caption = (
         "Open a row to see its neighbours. “kestrel outliers” lists more." if points else "No point matches."
     )

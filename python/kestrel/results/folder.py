@@ -12,7 +12,9 @@ from kestrel.core.parallel import in_parallel
 from kestrel.core.result_format import REPORT_NAME
 from kestrel.errors import InputError, NotFoundError, WrongResultError
 from kestrel.io.lake import integrity, manifest, store
-from kestrel.results.ranking import rank, row_schema
+from kestrel.results.conditions import Where
+from kestrel.results.questions import Questions
+from kestrel.results.reader import COPIES, RowReader, first_neighbors_in, member_runs, row_schema
 from kestrel.results.row import NeighborList
 
 
@@ -20,18 +22,24 @@ def outliers(
     folder: str | os.PathLike,
     top: int = 5000,
     *,
-    where: Mapping[str, Any] | None = None,
+    where: Where = None,
     by: str | None = None,
+    exclude: Mapping[str, Any] | None = None,
+    new_since: str | os.PathLike | None = None,
 ) -> pa.Table:
     """The `top` points with the highest scores, from what `kestrel knn --scores` or `export` wrote.
 
     Parameters
     ----------
-    where : mapping from a kept column to a value or a list of values, optional
+    where : mapping from a kept column to a value or a list of values, or conditions such as "amount > 100", optional
         Lists only the points that match in every column. Their scores still compare them with all points.
     by : str, optional
         Lists each value of this kept column once, with its highest-scoring point. `count` then says how many of its
         points score at least as high as the last row does.
+    exclude : mapping from a kept column to its values, optional
+        Leaves out the points that have any of them. Others take their places.
+    new_since : an earlier folder, optional
+        Likewise leaves out the ids, or the values of `by`, that it lists with the same `top`, `where` and `by`.
 
     Returns
     -------
@@ -40,10 +48,56 @@ def outliers(
         they begin with that column, `score`, `count` and `id`. The highest score is first, and equal scores are in
         the order of their ids.
     """
-    return FolderResult(folder).outliers(top, where=where, by=by)
+    earlier = None if new_since is None else FolderResult(new_since)
+    return FolderResult(folder).outliers(top, where=where, by=by, exclude=exclude, new_since=earlier)
 
 
-class FolderResult:
+def groups(folder: str | os.PathLike, members: int | None = None, *, by: str | None = None) -> pa.Table:
+    """The largest groups of near-duplicates, as a bot leaves them, and whose points they are.
+
+    Parameters
+    ----------
+    members : int, optional
+        The number of one group, from 1 for the largest. Its points are then listed, with their kept columns.
+    by : str, optional
+        Counts the points of that group, or of each, for every value of this kept column, commonest first.
+
+    Returns
+    -------
+    pyarrow.Table
+        `group` is first. Then come `points`, `k_distance` and the lowest `id`; or with `members`, `id` and the kept
+        columns; or with `by`, that column and `count`.
+    """
+    return FolderResult(folder).groups(members, by=by)
+
+
+def explain(folder: str | os.PathLike, where: Where, top: int = 3) -> pa.Table:
+    """The `top` highest-scoring points that match `where`, each followed by its neighbours.
+
+    Returns
+    -------
+    pyarrow.Table
+        `point` is the id that a row explains, and `rank` is 0 for that point itself and counts its neighbours from 1.
+        Then come the row's `distance` from it, and its own `id`, `score`, `reason`, `k_distance` and kept columns.
+    """
+    return FolderResult(folder).explain(where, top)
+
+
+def score(folder: str | os.PathLike, new: Any, *, points: Any, **options: Any) -> pa.Table:
+    """Neighbours and scores for `new` points, among the `points` that the folder was made from. It does not change.
+
+    Both are given as to `kestrel.knn`, and `options` are its `keep`, `id_column`, `vector_column` and `round_float64`.
+    The lists are exact. Each new point is ranked alone, among the job's measures as they were.
+
+    Returns
+    -------
+    pyarrow.Table
+        The columns of `kestrel.outliers`, with a row for each new point, in their order.
+    """
+    return FolderResult(folder).score(new, points=points, **options)
+
+
+class FolderResult(Questions):
     """A folder or a bucket's prefix that `knn` or `export` wrote, read as a `JobResult` is.
 
     It is its own `RowReader`, whose parts are runs of row groups. It raises `WrongResultError` if the result is damaged.
@@ -51,13 +105,16 @@ class FolderResult:
     """
 
     _PART_GROUPS = 16
+    has_batches = False
 
     def __init__(self, folder: str | os.PathLike, *, is_trusted: bool = False):
-        self.name, self.rows, url = str(folder), self, store.locate(folder)
+        self.name, url = str(folder), store.locate(folder)
         #: What `_report.json` holds.
         self.report: dict = manifest.read_report(url)
         if self.report is None:
             raise NotFoundError(f"{folder} has no {REPORT_NAME}; name a folder that `knn` or `export` wrote")
+        if "slice" in self.report:
+            raise InputError(f"{folder} is only slice {self.report['slice']} of a result; ask its job")
         if absent := [name for name in ("points", "k", "scores") if name not in self.report]:
             raise WrongResultError(f"the report of {folder} lacks {absent[0]!r}; {integrity.REMEDY}")
         self._files = manifest.result_files(url, self.report)
@@ -67,11 +124,17 @@ class FolderResult:
         integrity.require_rows(self.name, self.report, footers)
         if not is_trusted:
             integrity.require_checksums(url, self.report, self._files)
+        self._runs: dict[str, np.ndarray | None] = {}
         self._parts = [
             (file, footer, range(footer.num_row_groups)[at : at + self._PART_GROUPS])
             for file, footer in zip(self._files, footers, strict=True)
             for at in range(0, footer.num_row_groups, self._PART_GROUPS)
         ]
+
+    @property
+    def rows(self) -> RowReader:
+        """The folder itself."""
+        return self
 
     @property
     def part_count(self) -> int:
@@ -86,16 +149,6 @@ class FolderResult:
                 return rows.read()
 
         return pa.concat_tables(in_parallel(read, self._files))
-
-    def outliers(
-        self, top: int = 5000, *, where=None, batch: str | Sequence[str] | None = None, by: str | None = None
-    ) -> pa.Table:
-        """See `kestrel.outliers`."""
-        if batch is not None:
-            raise InputError(
-                f"{self.name} is a folder, whose rows have no batch; ask the job, or use --where"
-            )
-        return rank(self, top, where, None, by)
 
     def neighbors(self, point: int):
         """Looks up one id, and returns its `NeighborList`. Of other rows it reads only the ids."""
@@ -126,6 +179,33 @@ class FolderResult:
     def scores_in(self, part: int) -> pa.Table:
         """The part's `score` and `reason`, without reading any list."""
         return self._read(part, ["score", "reason"])
+
+    def members_in(self, part: int) -> np.ndarray | None:
+        """The file's runs of members, cut to the part's rows."""
+        file, footer, groups = self._parts[part]
+        if file.url not in self._runs:
+            self._runs[file.url] = member_runs(footer)
+        if (runs := self._runs[file.url]) is None or runs is COPIES:
+            return runs
+        start, rows = (
+            sum(footer.row_group(at).num_rows for at in some) for some in (range(groups.start), groups)
+        )
+        firsts, ends = ((edge - start).clip(0, rows) for edge in (runs[:, 0], runs[:, 0] + runs[:, 1]))
+        return np.column_stack([firsts, ends - firsts, runs[:, 2]])
+
+    def points(self) -> Iterator[pa.Table]:
+        """A folder has no vectors."""
+        raise InputError(f"{self.name} holds no vectors; give the input that it was made from, with --points")
+
+    def notes_of(self, part: int) -> dict[bytes, bytes]:
+        """The key-value metadata of the part's file."""
+        return self._parts[part][1].metadata or {}
+
+    def first_neighbors(self, part: int) -> tuple[np.ndarray, np.ndarray]:
+        """The id of each of the part's rows, and that of its first neighbour."""
+        path, footer, groups = self._parts[part]
+        with integrity.opened(path, footer) as file:
+            return first_neighbors_in(file, groups)
 
     def ids_at(self, part: int, positions: np.ndarray) -> np.ndarray:
         """The ids at those positions of the part."""

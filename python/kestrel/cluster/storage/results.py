@@ -20,10 +20,11 @@ from kestrel.cluster.etcd import Etcd
 from kestrel.cluster.storage.reading import SealedFolder
 from kestrel.core.parallel import in_parallel
 from kestrel.core.result_format import ENGINE_ID_TYPE, REPORT_NAME, id_type_of
-from kestrel.errors import NotFoundError
+from kestrel.errors import InputError, NotFoundError
 from kestrel.io.lake import store
 from kestrel.io.lake.manifest import new_result
 from kestrel.io.staging import staged_folder
+from kestrel.results.questions import Questions
 from kestrel.results.row import NeighborList
 
 if TYPE_CHECKING:
@@ -36,7 +37,7 @@ if TYPE_CHECKING:
 _FILES_AHEAD = 4
 
 
-class JobResult:
+class JobResult(Questions):
     """The neighbour lists of a committed job. Nothing is read until it is asked for.
 
     Every read takes the other copy of a file if one is down or corrupt. It raises `UnavailableError`
@@ -76,20 +77,21 @@ class JobResult:
         return StoredRows(self._config, self._etcd, self.report, self._folder, self._files)
 
     @contextlib.contextmanager
-    def _fetching(self) -> Iterator[Callable[[DurableFile], bytes]]:
-        """Yields what makes a user's file of a stored one. Kept columns are first joined, in the temporary folder."""
-        if not self.report.get("kept"):
+    def _fetching(self, files: list[DurableFile]) -> Iterator[Callable[[DurableFile], bytes]]:
+        """Yields what makes a user's file of one of `files`. Kept columns are first joined, in the temporary folder."""
+        if not self.report.get("kept") or not files:
             yield self._fetch
             return
         from kestrel.io.kept import Aligned, attached
 
-        counts = itertools.accumulate((file.rows for file in self._files), initial=0)
-        starts = dict(zip(self._files, counts, strict=False))
+        counts = itertools.accumulate((file.rows for file in files), initial=0)
+        starts = dict(zip(files, counts, strict=False))
 
         def fetch(file: DurableFile) -> bytes:
             return attached(self._fetch(file), aligned.table.slice(starts[file]))
 
-        with Aligned(self.rows.ids(), self.rows.kept(list(self.report["kept"])), len(self)) as aligned:
+        pieces = self.rows.kept_for(files)
+        with Aligned(self.rows.ids(files), pieces, sum(file.rows for file in files)) as aligned:
             yield fetch
 
     def _fetch(self, file: DurableFile) -> bytes:
@@ -111,18 +113,6 @@ class JobResult:
             return NeighborList(*row)
         return NeighborList(*row, self.rows.scores_in(self._files.index(file))[0][position].as_py())
 
-    def outliers(
-        self, top: int = 5000, *, where=None, batch: str | Sequence[str] | None = None, by: str | None = None
-    ) -> pa.Table:
-        """The points with the highest scores, as `kestrel.outliers` gives them.
-
-        `batch` is a name or a list of names, and leaves out the points of all other batches.
-        Reads the scores, which are a fiftieth of the result, the kept columns, and then only the rows that win.
-        """
-        from kestrel.results import ranking
-
-        return ranking.rank(self.rows, top, where, batch, by)
-
     def scores(self) -> Iterator[pa.Table]:
         """Streams every `score` and `reason` once, in the order of `batches`, without reading any list."""
         from kestrel.results import ranking
@@ -133,7 +123,7 @@ class JobResult:
     def batches(self, columns: Sequence[str] | None = None) -> Iterator[pa.RecordBatch]:
         """Streams every row once, as `id`, `neighbors`, `distances` and any scores and kept columns, in one order."""
         needs_kept = columns is None or any(name in self.report.get("kept", ()) for name in columns)
-        with self._fetching() if needs_kept else contextlib.nullcontext(self._fetch) as fetch:
+        with self._fetching(self._files) if needs_kept else contextlib.nullcontext(self._fetch) as fetch:
             for data in in_parallel(fetch, self._files, _FILES_AHEAD):
                 yield from _parquet(data).iter_batches(columns=columns)
 
@@ -167,19 +157,35 @@ class JobResult:
         """The graph of distances. Row and column `i` are the point with the `i`-th lowest id."""
         return self.to_numpy().to_sparse()
 
-    def export(self, out: str | os.PathLike, *, fsync: bool = False) -> None:
+    def export(
+        self, out: str | os.PathLike, *, fsync: bool = False, slice: tuple[int, int] | None = None
+    ) -> None:
         """Writes the new folder `out`, as `kestrel knn` would have. It appears whole or not at all.
 
         In a bucket the objects appear one by one, and last `_report.json`, which lists them. A killed export can be repeated.
+        With `slice` (i, n), a local folder gets only share i of n, counting from 0, and a short report.
         """
-        files = self._files
+        number, count = slice or (0, 1)
+        if not 0 <= number < count:
+            raise InputError(f"slice is {number}/{count}: count from 0, as in 0/4 to 3/4")
+        if slice and store.is_url(out):
+            raise InputError("a slice goes to a local folder; to a bucket, export the whole result")
+        files, report = self._files, self.report
+        if slice:
+            files = sorted(files, key=lambda file: -file.rows)[number::count]
+            report = {
+                "slice": f"{number}/{count}",
+                "points": sum(file.rows for file in files),
+                "job": self.record.job,
+                "job_digest": report["digest"],
+            }
         with (
             new_result(out, self.record.folder) if store.is_url(out) else _new_folder(out, fsync) as put,
-            self._fetching() as fetch,
+            self._fetching(files) as fetch,
         ):
             for _ in in_parallel(lambda file: put(file.name, fetch(file)), files):
                 pass
-            put(REPORT_NAME, (json.dumps(self.report, indent=2) + "\n").encode())
+            put(REPORT_NAME, (json.dumps(report, indent=2) + "\n").encode())
 
 
 def _parquet(data: bytes):

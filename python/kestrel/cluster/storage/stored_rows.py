@@ -13,8 +13,10 @@ from kestrel.cluster.etcd import Etcd
 from kestrel.cluster.storage.reading import SealedFolder
 from kestrel.core.parallel import in_parallel
 from kestrel.errors import NotFoundError
+from kestrel.io.drift import piece_in
 from kestrel.io.kept import joinable
-from kestrel.results.ranking import row_schema
+from kestrel.results.id_set import IdSet
+from kestrel.results.reader import first_neighbors_in, member_runs, row_schema
 
 # For more of a file's rows than this, fetching all of it is quicker than asking its node for each.
 _ROWS_PICKED_MAX = 2048
@@ -23,7 +25,9 @@ _PIECES_AT_ONCE = 6
 
 
 class StoredRows:
-    """The `kestrel.results.ranking.RowReader` of a job. Its parts are its result files."""
+    """The `kestrel.results.reader.RowReader` of a job. Its parts are its result files."""
+
+    has_batches = True
 
     def __init__(
         self, config: Config, etcd: Etcd, report: dict, folder: SealedFolder, files: list[DurableFile]
@@ -33,17 +37,42 @@ class StoredRows:
 
     def scores_in(self, part: int) -> pa.Table:
         """The part's `score` and `reason`, from its sidecar alone."""
+        return self._sidecar(part).read(use_threads=False).replace_schema_metadata()
+
+    def members_in(self, part: int) -> np.ndarray | None:
+        """The runs of members that the footer of the part's sidecar lists."""
+        return member_runs(self._sidecar(part).metadata)
+
+    def notes_of(self, part: int) -> dict[bytes, bytes]:
+        """The key-value metadata of the part's sidecar."""
+        return self._sidecar(part).metadata.metadata or {}
+
+    def _sidecar(self, part: int) -> pq.ParquetFile:
         file = self._folder.file(self._files[part].name.replace("-rows-", "-scores-"))
-        data = pa.BufferReader(self._folder.fetch(file))
-        return pq.ParquetFile(data, read_dictionary=["reason"]).read(use_threads=False)
+        return pq.ParquetFile(pa.BufferReader(self._folder.fetch(file)), read_dictionary=["reason"])
+
+    def first_neighbors(self, part: int) -> tuple[np.ndarray, np.ndarray]:
+        """The id of each of the part's rows, and that of its first neighbour."""
+        file = pq.ParquetFile(pa.BufferReader(self._folder.fetch(self._files[part])))
+        return first_neighbors_in(file, range(file.num_row_groups))
 
     def ids_at(self, part: int, positions: np.ndarray) -> np.ndarray:
         """The ids at those positions of the part."""
         return _ids_at(self._folder, self._files[part], positions)
 
-    def ids(self) -> Iterator[np.ndarray]:
-        """Every row's, in order."""
-        return in_parallel(lambda file: _ids_at(self._folder, file, np.arange(file.rows)), self._files)
+    def ids(self, files: list[DurableFile] | None = None) -> Iterator[np.ndarray]:
+        """Every row's, in order, or those of some of its files."""
+        return in_parallel(
+            lambda file: _ids_at(self._folder, file, np.arange(file.rows)), files or self._files
+        )
+
+    def kept_for(self, files: list[DurableFile]) -> Iterator[pa.Table]:
+        """`id` and all kept columns, for the rows of these of its files."""
+        pieces = self.kept(list(self.report["kept"]))
+        if len(files) == self.part_count:
+            return pieces
+        ids = IdSet(np.concatenate(list(self.ids(files))))
+        return (piece.take(ids.find(piece["id"].to_numpy())[0]) for piece in pieces)
 
     def rows_at(self, part: int, positions: np.ndarray) -> pa.Table:
         """The rows at those positions. The store picks out a few; for many, the whole file is fetched."""
@@ -59,18 +88,46 @@ class StoredRows:
     def kept(self, names: Sequence[str], batch: str | None = None) -> Iterator[pa.Table]:
         """These are read from the batches. A job that keeps no columns has only the ids in their shards."""
 
-        def read(piece: tuple[SealedFolder, DurableFile]) -> pa.Table:
-            folder, file = piece
+        def read(piece: tuple[str, SealedFolder, DurableFile]) -> pa.Table:
+            name, folder, file = piece
             if is_shard(file):
-                return pa.table({"id": _ids_at(folder, file, np.arange(file.rows))})
-            return joinable(_table(folder.fetch(file), ["id", *names]))
+                rows = pa.table({"id": _ids_at(folder, file, np.arange(file.rows))})
+            else:
+                rows = joinable(
+                    piece_in(_table(folder.fetch(file), ["id", *names]), self.report["kept"], self.name)
+                )
+            return self._without_repeats(name, rows)
 
-        folders = (self._batch(name) for name in ([batch] if batch else self.report["batches"]))
-        from_shards = not self.report.get("kept")
-        pieces = (
-            (folder, file) for folder in folders for file in folder.files if is_shard(file) == from_shards
+        pieces = self._batch_files(
+            [batch] if batch else self.report["batches"], shards=not self.report.get("kept")
         )
         return in_parallel(read, pieces, _PIECES_AT_ONCE)
+
+    def points(self) -> Iterator[pa.Table]:
+        """`id` and `vector` of all the job's points, a shard at a time. For cosine they are unit vectors."""
+
+        def read(piece: tuple[str, SealedFolder, DurableFile]) -> pa.Table:
+            name, folder, file = piece
+            return self._without_repeats(name, _table(folder.fetch(file), ["id", "vector"]))
+
+        return in_parallel(read, self._batch_files(self.report["batches"], shards=True), 2)
+
+    def _batch_files(
+        self, names: Sequence[str], *, shards: bool
+    ) -> Iterator[tuple[str, SealedFolder, DurableFile]]:
+        for name in names:
+            folder = self._batch(name)
+            yield from ((name, folder, file) for file in folder.files if is_shard(file) == shards)
+
+    def _without_repeats(self, batch: str, rows: pa.Table) -> pa.Table:
+        """Leaves out the rows of this batch that the job did."""
+        ids = [
+            point
+            for note in self.report.get("repeats", ())
+            if note["batch"] == batch
+            for point in note["ids"]
+        ]
+        return rows.filter(~np.isin(rows["id"].to_numpy(), np.array(ids, np.uint64))) if ids else rows
 
     def _batch(self, name: str) -> SealedFolder:
         folder, dataset = (

@@ -1,0 +1,94 @@
+"""A table as a command writes it: in columns on a terminal, and otherwise as CSV or Parquet."""
+
+from __future__ import annotations
+
+import argparse
+import contextlib
+import io
+import sys
+from collections.abc import Callable
+from typing import TYPE_CHECKING
+
+from kestrel.cli.table import print_table
+from kestrel.core.files import write_for_user
+
+if TYPE_CHECKING:
+    import pyarrow as pa
+
+_NEIGHBOURS_SHOWN = 3
+_ROWS_AT_ONCE = 1 << 16
+
+
+def add_options(parser: argparse.ArgumentParser) -> None:
+    """Adds the flags that `write` reads."""
+    parser.add_argument(
+        "--format", choices=["table", "csv", "parquet"], help="default: by where the output goes"
+    )
+    parser.add_argument("--output", metavar="FILE", help="write here; a name ending in .parquet gets Parquet")
+
+
+def print_columns(found: pa.Table) -> None:
+    """Prints a table for people, with short numbers and the first few neighbours."""
+    from kestrel.core.text import printable, short_number, texts
+
+    def some(neighbors: list[int]) -> str:
+        more = " ..." if len(neighbors) > _NEIGHBOURS_SHOWN else ""
+        return " ".join(map(str, neighbors[:_NEIGHBOURS_SHOWN])) + more
+
+    columns = {}
+    for name in found.column_names:
+        if name in ("score", "k_distance"):
+            columns[name.replace("_", "-")] = list(map(short_number, found[name].to_pylist()))
+        elif name == "neighbors":
+            columns["neighbours"] = list(map(some, found[name].to_pylist()))
+        elif name != "distances":
+            columns[name] = list(map(printable, texts(found[name])))
+    if rows := [dict(zip(columns, row, strict=True)) for row in zip(*columns.values(), strict=True)]:
+        print_table(rows)
+    else:
+        print("no point matches")
+
+
+def write(
+    arguments: argparse.Namespace, found: pa.Table, for_people: Callable[[pa.Table], None] = print_columns
+) -> None:
+    """Writes `found` where and how the flags say. A file appears whole or not at all."""
+    form, data = arguments.format or _default_format(arguments.output), io.BytesIO()
+    with contextlib.redirect_stdout(io.TextIOWrapper(data) if arguments.output else sys.stdout) as out:
+        {"table": for_people, "csv": _print_csv, "parquet": _print_parquet}[form](found)
+        out.flush()
+    if arguments.output:
+        write_for_user(arguments.output, data.getvalue())
+
+
+def _default_format(output: str | None) -> str:
+    if output:
+        return "parquet" if output.endswith(".parquet") else "csv"
+    return "table" if sys.stdout.isatty() else "csv"
+
+
+def _print_csv(found: pa.Table) -> None:
+    from kestrel.core.text import texts
+
+    def cells(rows: pa.Table, name: str) -> list[str]:
+        if name == "neighbors":
+            return [" ".join(map(str, ids)) for ids in rows[name].to_pylist()]
+        return list(map(_csv_field, texts(rows[name])))
+
+    names = [name for name in found.column_names if name != "distances"]
+    print(",".join(map(_csv_field, names)))
+    for start in range(0, len(found), _ROWS_AT_ONCE):
+        columns = [cells(found.slice(start, _ROWS_AT_ONCE), name) for name in names]
+        print("\n".join(map(",".join, zip(*columns, strict=True))))
+
+
+def _csv_field(text: str) -> str:
+    """Quotes whatever any reader might take for the end of a row. The `csv` module may leave a carriage return bare."""
+    is_plain = text.isprintable() and "," not in text and '"' not in text
+    return text if is_plain else '"' + text.replace('"', '""') + '"'
+
+
+def _print_parquet(found: pa.Table) -> None:
+    import pyarrow.parquet as pq
+
+    pq.write_table(found, sys.stdout.buffer)

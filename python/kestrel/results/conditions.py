@@ -1,0 +1,226 @@
+"""Tests of kept columns: what `--where` and `--exclude` mean."""
+
+import contextlib
+import re
+import uuid
+from collections.abc import Iterable, Mapping, Sequence
+from decimal import Decimal
+from typing import Any, NamedTuple
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.compute as pc
+
+from kestrel.core.text import texts, with_stray_bytes
+from kestrel.errors import InputError
+
+#: Columns with the values that they must have, or conditions as `--where` takes them.
+Where = Mapping[str, Any] | str | Sequence[str] | None
+
+_ORDERS = {"<": "less", "<=": "less_equal", ">": "greater", ">=": "greater_equal"}
+_OPERATOR = r"(\s*)(<=|>=|!=|<>|<|>|(?<=\s)==|=)(.*)"
+#: A date or a time as it is listed if its year is before 0 or after 9999. Arrow cannot parse those.
+_FAR_TIME = re.compile(r"((?:-\d+|\d{5,})-\d\d-\d\d(?:[ T][\d:.]+)?)(?:\+00:00)?")
+#: A time whose offset has seconds, as most zones' had before 1900. Arrow cannot parse that either.
+_MEAN_TIME = re.compile(r"(.+)([+-])(\d\d):([0-5]\d):([0-5]\d)")
+
+
+class Condition(NamedTuple):
+    """With `=` a row must have one of the values, and with `!=` none. An order has one value."""
+
+    column: str
+    operator: str
+    values: list[Any]
+
+    def __str__(self) -> str:
+        shown = [str(value) for value in self.values if value is not None]
+        listed = " or ".join(shown) if len(shown) <= 5 else f"one of {len(shown):,} values"
+        return f"{self.column} {'is not' if self.operator == '!=' else self.operator} {listed}"
+
+
+def conditions(where: Where, exclude: Mapping[str, Any] | None, names: Sequence[str]) -> list[Condition]:
+    """All that a row must pass, in a result that keeps the columns `names`."""
+    found = [Condition(name, "!=", _listed(given)) for name, given in (exclude or {}).items()]
+    if isinstance(where, Mapping):
+        return [Condition(name, "=", _listed(given)) for name, given in where.items()] + found
+    parsed = [_parse(text, names) for text in ([where] if isinstance(where, str) else where or ())]
+    allowed: dict[str, list[Any]] = {}
+    for each in parsed:
+        if each.operator == "=":
+            allowed.setdefault(each.column, []).extend(each.values)
+    return conditions(allowed, None, names) + [each for each in parsed if each.operator != "="] + found
+
+
+def _listed(given: Any) -> list[Any]:
+    is_many = isinstance(given, Iterable) and not isinstance(
+        given, str | bytes | bytearray | Mapping | pa.Scalar
+    )
+    return list(given) if is_many else [given]
+
+
+def _parse(text: str, names: Sequence[str]) -> Condition:
+    """`a=b` takes its value to the letter. With a space before the operator, spaces and quotes around the value go."""
+    known = [re.escape(name) for name in sorted(names, key=len, reverse=True)]
+    if not (found := re.fullmatch(f"({'|'.join([*known, '.+?'])}){_OPERATOR}", text, re.DOTALL)):
+        raise InputError(
+            f"--where is {text!r}; give a column and a value, such as day=2026-03-01 or 'amount > 100'"
+        )
+    name, space, written, value = found.groups()
+    operator = {"<>": "!=", "==": "="}.get(written, written)
+    if space or operator in _ORDERS:
+        value = re.sub(r"""\A(['"])(.*)\1\Z""", r"\2", value.strip())
+    if space and any(re.search(rf"\s(and|or)\s+{each}{_OPERATOR}", value, re.IGNORECASE) for each in known):
+        raise InputError(f"--where is {text!r}; give each condition a --where of its own")
+    # A null is listed as an empty text is.
+    return Condition(name, operator, [value] if value or operator in _ORDERS else ["", None])
+
+
+class Filter:
+    """Applies conditions to many pieces. The values of each are converted to the column's type only once."""
+
+    def __init__(self, tests: Sequence[Condition]) -> None:
+        self.conditions = tests
+        #: The columns that a piece must have.
+        self.columns = list(dict.fromkeys(each.column for each in tests))
+        self._sets: dict[int, pa.Array] = {}
+
+    def passing(self, piece: pa.Table) -> pa.Table:
+        """Raises `InputError` for a value that its column cannot be compared with."""
+        for number, (name, operator, values) in enumerate(self.conditions):
+            column = piece[name]
+            try:
+                piece = piece.filter(self._test(number, column, operator, values))
+            except _UNFIT:
+                unfit = (value for value in values if not _fits(column[:0], operator, value))
+                raise InputError(
+                    f"column {name!r} is {column.type}, and cannot be compared with {next(unfit, values)!r}"
+                ) from None
+        return piece
+
+    def _test(
+        self, number: int, column: pa.ChunkedArray, operator: str, values: list[Any]
+    ) -> pa.ChunkedArray:
+        if operator in _ORDERS:
+            return _in_order(column, operator, values[0])
+        # Times of day and durations are known only by the texts of those that a piece holds.
+        if (wanted := self._sets.get(number)) is None or _is_unparsed(column.type):
+            wanted = self._sets[number] = _value_set(column, values)
+        is_among = pc.is_in(comparable(column), wanted)
+        return is_among if operator == "=" else pc.invert(is_among)
+
+
+_UNFIT = pa.ArrowException, ValueError, ArithmeticError
+
+
+def _fits(column: pa.ChunkedArray, operator: str, value: Any) -> bool:
+    try:
+        _in_order(column, operator, value) if operator in _ORDERS else _value_set(column, [value])
+    except InputError:
+        raise
+    except _UNFIT:
+        return False
+    return True
+
+
+def _is_unparsed(kind: pa.DataType) -> bool:
+    return pa.types.is_duration(kind) or pa.types.is_time(kind)
+
+
+def _in_order(column: pa.ChunkedArray, operator: str, text: str) -> pa.ChunkedArray:
+    """A null and a NaN pass no such test."""
+    kind, column = column.type, comparable(column)
+    if not text or text.lower() == "nan" or pa.types.is_boolean(column.type):
+        raise ValueError(text)
+    if kind == pa.string() and re.fullmatch(r"[-+]?\d*\.?\d+", text):
+        raise InputError(
+            f"a column of text cannot be ordered against the number {text}, since as text 9 follows 10"
+        )
+    if pa.types.is_integer(kind) or pa.types.is_decimal(kind):
+        # Decimals compare exactly, with a bound that lies between two of the column's values or beyond them all.
+        bound = pa.scalar(Decimal(f"{Decimal(text):f}") if Decimal(text).is_finite() else text)
+        with contextlib.suppress(pa.ArrowInvalid):
+            bound = bound.cast(kind)
+    elif pa.types.is_time(kind):
+        bound = pa.scalar(f"1970-01-01 {text}").cast(pa.timestamp("ns")).cast(kind)
+    else:
+        bound = _scalar(text, kind).cast(column.type)
+    return pc.call_function(_ORDERS[operator], [column, bound])
+
+
+def _value_set(column: pa.ChunkedArray, values: list[Any]) -> pa.Array:
+    """Each value is one that the column could hold, or the text that `outliers` lists for one."""
+    plain = comparable(column)
+    if column.type == pa.bool8():
+        column = plain
+    if plain.type not in (pa.string(), pa.binary()):
+        values = [None if isinstance(value, str) and not value else value for value in values]
+    if _is_unparsed(column.type):
+        # Arrow cannot parse these.
+        listed = dict(zip(texts(distinct := column.unique()), distinct, strict=True))
+        values = [
+            listed.get(value) if isinstance(value, str) else _scalar(value, column.type) for value in values
+        ]
+        scalars = [value for value in values if value is not None]
+    else:
+        scalars = [_scalar(value, column.type) for value in values]
+    wanted = pa.chunked_array([[scalar.cast(plain.type) for scalar in scalars]], plain.type)
+    if plain.type == pa.string():
+        raw = [with_stray_bytes(value) for value in values if isinstance(value, str)]
+        wanted = pa.chunked_array([*wanted.chunks, pa.array(raw, pa.binary()).view(pa.string())])
+    return comparable(wanted).combine_chunks()
+
+
+def _scalar(value: Any, kind: pa.DataType) -> pa.Scalar:
+    """`value` with nothing lost, in a type that can be cast to a column's `kind`."""
+    if isinstance(value, pa.Scalar):
+        value = value.as_py()
+    if value is None:
+        return pa.scalar(None)
+    if kind == pa.uuid():
+        return pa.scalar(value if isinstance(value, bytes) else uuid.UUID(str(value)).bytes)
+    if isinstance(value, str) and (pa.types.is_binary(kind) or pa.types.is_fixed_size_binary(kind)):
+        with contextlib.suppress(ValueError):
+            return pa.scalar(bytes.fromhex(value))
+    if kind == pa.float16() and isinstance(value, str | float):
+        # As with wider floats, a number means the nearest that the column can hold.
+        with np.errstate(over="ignore"):
+            half = float(np.float16(number := float(value)))
+        return pa.scalar(half if np.isfinite(half) else number)
+    is_time = pa.types.is_date(kind) or pa.types.is_timestamp(kind)
+    if is_time and isinstance(value, str) and (far := _FAR_TIME.fullmatch(value)):
+        return _far_time(far[1], kind)
+    if getattr(kind, "tz", None) and isinstance(value, str) and (mean := _MEAN_TIME.fullmatch(value)):
+        clock, sign, hours, minutes, seconds = mean.groups()
+        offset = pa.scalar(int(sign + seconds), pa.duration("s"))
+        return pc.subtract_checked(_scalar(f"{clock}{sign}{hours}:{minutes}", kind).cast(kind), offset)
+    if is_time and isinstance(value, str):
+        # Milliseconds are listed with six digits, and Arrow takes no more than the unit has.
+        return pa.scalar(re.sub(r"(\.\d{3})000(?!\d)", r"\1", value))
+    if isinstance(value, int) and value >= 2**63:
+        return pa.scalar(str(value))
+    # Arrow takes pandas' times for Python's, which end at microseconds.
+    if getattr(value, "nanosecond", 0):
+        return pa.scalar(value, pa.timestamp("ns", value.tzinfo and "UTC"))
+    if getattr(value, "nanoseconds", 0):
+        return pa.scalar(value, pa.duration("ns"))
+    return pa.scalar(value)
+
+
+def _far_time(text: str, kind: pa.DataType) -> pa.Scalar:
+    unit: Any = "D" if kind == pa.date32() else getattr(kind, "unit", "ms")
+    # NumPy wraps around, or cuts off, what does not fit the unit.
+    if str(time := np.datetime64(text, unit)) != text.replace(" ", "T"):
+        raise ValueError(text)
+    return pa.scalar(int(time.astype(np.int64)), pa.int32() if unit == "D" else pa.int64()).cast(kind)
+
+
+def comparable(column: pa.ChunkedArray) -> pa.ChunkedArray:
+    """Arrow compares floats and `bool8` by their bits, but there are two zeros, many NaNs and many truths."""
+    if column.type == pa.bool8():
+        return column.cast(pa.int8()).cast(pa.bool_())
+    if column.type == pa.float16():
+        column = column.cast(pa.float32())
+    if column.type in (pa.float32(), pa.float64()):
+        nan, zero = (pa.scalar(value, column.type) for value in (np.nan, 0.0))
+        return pc.if_else(pc.is_nan(column), nan, pc.add(column, zero))
+    return column.cast(column.type.storage_type) if isinstance(column.type, pa.BaseExtensionType) else column

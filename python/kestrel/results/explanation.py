@@ -1,0 +1,62 @@
+"""Why some points score as they do: their measures, and their neighbours with theirs."""
+
+from collections.abc import Sequence
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.compute as pc
+
+from kestrel.core.parallel import in_parallel
+from kestrel.errors import InputError, NotFoundError
+from kestrel.results import ranking
+from kestrel.results.conditions import Where, conditions
+from kestrel.results.reader import RowReader, kept_names, row_schema
+
+_MEASURES = pa.schema(
+    {"id": pa.uint64(), "score": pa.float32(), "reason": pa.string(), "k_distance": pa.float32()}
+)
+
+
+def explain(result: RowReader, where: Where, top: int, batch: str | Sequence[str] | None) -> pa.Table:
+    """Does what `kestrel.explain` describes."""
+    names = kept_names(result.report)
+    if not (tests := conditions(where, None, names)):
+        raise InputError("say which points to explain, such as --where card_id=4711 or --where id=42")
+    if not len(worst := ranking.rank(result, top, where, batch, None)):
+        within = "" if batch is None else " in those batches"
+        raise NotFoundError(f"{result.name} has no point with {' and '.join(map(str, tests))}{within}")
+    points = worst.select(["id", "neighbors", "distances"]).to_pylist()
+    ids = np.array([[point["id"], *point["neighbors"]] for point in points], np.uint64)
+    distances = np.array([[0, *point["distances"]] for point in points], np.float32)
+    wanted, places = np.unique(ids.ravel(), return_inverse=True)
+
+    measures, id_type = measures_of(result, wanted).take(places), row_schema(result.report)[0].type
+    columns = {
+        ranking.unused_name("point", names): pa.array(ids[:, 0].repeat(ids.shape[1])).cast(id_type),
+        ranking.unused_name("rank", names): np.tile(np.arange(ids.shape[1]), len(ids)),
+        ranking.unused_name("distance", names): distances.ravel(),
+        "id": measures["id"].cast(id_type),
+    }
+    columns |= {name: measures[name] for name in ("score", "reason", "k_distance")}
+    if names:
+        kept = ranking.columns_of(result, wanted).sort_by("id").take(places)
+        columns |= {name: kept[name] for name in names}
+    return pa.table(columns)
+
+
+def measures_of(result: RowReader, ids: np.ndarray) -> pa.Table:
+    """`id`, `score`, `reason` and `k_distance` of some distinct `ids`, ascending."""
+
+    def read(part: int) -> pa.Table:
+        if not len(positions := result.find(part, ids)):
+            return _MEASURES.empty_table()
+        rows, (scores, is_local) = (
+            result.rows_at(part, positions),
+            ranking.scores_of(result.scores_in(part).take(positions)),
+        )
+        distances = pc.list_flatten(rows["distances"]).to_numpy()
+        k_distances = distances.reshape(len(rows), len(distances) // len(rows)).max(axis=1, initial=0)
+        columns = rows["id"].cast(pa.uint64()), scores, ranking.reasons(is_local), k_distances
+        return pa.table(columns, schema=_MEASURES)
+
+    return pa.concat_tables(in_parallel(read, range(result.part_count))).sort_by("id")

@@ -1,0 +1,170 @@
+"""Neighbours and scores for points that came after a job, from that job's points and its result."""
+
+import contextlib
+from collections.abc import Iterable, Iterator
+from typing import Any
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.compute as pc
+import pyarrow.parquet as pq
+
+from kestrel import _native
+from kestrel.core.parallel import in_parallel
+from kestrel.core.result_format import id_type_of
+from kestrel.errors import InputError
+from kestrel.io import inputs
+from kestrel.io.kept import joinable
+from kestrel.results import ranking
+from kestrel.results.explanation import measures_of
+from kestrel.results.id_set import IdSet
+from kestrel.results.reader import RowReader
+
+#: The most neighbours, of all new points together, whose rows are looked up. For more, a new job is quicker.
+NEIGHBORS_MAX = 1 << 20
+#: Each holds a shard and its index.
+_THREADS = 3
+#: Those of `crates/rounds/src/scores`, which docs/scores.md gives.
+_DUPLICATE_RATIO, _VOUCHING_SHARE, _SHARES = 32, 0.5, (0.75, 0.25, 0.125)
+
+
+def score(result: RowReader, new: Any, points: Any, keep: Any, reading: dict[str, Any]) -> pa.Table:
+    """Does what `kestrel.score` describes. `reading` has the keywords with which both inputs are opened."""
+    ranking.require_scores(result)
+    report, metric = result.report, result.report.get("metric", "euclidean")
+    if report["scores"] == "lof":
+        raise InputError(
+            f"{result.name} has the score lof; new points can get only the default one, or k-distance"
+        )
+    scale = _scale_of(result) if report["scores"] == "combined" else None
+    with contextlib.ExitStack() as stack:
+        features, shards = report.get("features", ()), result.points() if points is None else None
+        if shards is None:
+            old = stack.enter_context(inputs.opened(points, metric=metric, **reading))
+            if (old.points.rows, old.points.dim) != (report["points"], report["dim"]):
+                raise _other_points(result)
+            features, shards = old.features, _shards(old.points)
+        source = stack.enter_context(inputs.opened(new, metric=metric, keep=keep, **reading))
+        source = source.matched_to(features, result.name, "the new points")
+        queries, k = source.points, min(report["k"], report["points"])
+        if queries.dim != report["dim"]:
+            raise InputError(
+                f"{result.name} has {report['dim']} dimensions, and the new points {queries.dim}"
+            )
+        if queries.rows * k > NEIGHBORS_MAX:
+            raise InputError(
+                f"there are {queries.rows:,} new points; give up to {NEIGHBORS_MAX // k:,}, or run a new job"
+            )
+        queries.validate()
+        ids = np.frombuffer(queries.ids(), np.uint64)
+        vectors = _matrix(pa.concat_tables(_shards(queries)).sort_by("id"))[np.argsort(np.argsort(ids))]
+        kept = source.kept and pa.concat_tables(map(joinable, source.kept.pieces())).drop_columns("id")
+        neighbors, squared = _nearest(shards, vectors, k)
+
+    wanted, places = np.unique(neighbors.ravel(), return_inverse=True)
+    if len(measures := measures_of(result, wanted)) != len(wanted):
+        raise _other_points(result)
+    with np.errstate(over="ignore"):
+        distances = (squared / 2 if metric == "cosine" else np.sqrt(squared)).astype(np.float32)
+    finite, theirs = (
+        np.nan_to_num(distances),
+        np.nan_to_num(measures["k_distance"].to_numpy())[places].reshape(-1, k),
+    )
+    scores, is_local = finite[:, -1], np.zeros(len(ids), bool)
+    if scale is not None:
+        scores, is_local = _combined(finite, theirs, scale, report["points"], 2 if metric == "cosine" else 1)
+
+    id_type, offsets = (
+        _native.common_id_type([id_type_of(report), queries.id_type]),
+        np.arange(len(ids) + 1) * k,
+    )
+    columns = {"id": ids.astype(id_type), "score": scores} | (
+        dict(zip(kept.column_names, kept.columns, strict=True)) if kept else {}
+    )
+    columns |= {"reason": ranking.reasons(is_local), "k_distance": distances[:, -1]}
+    lists = {"neighbors": neighbors.astype(id_type), "distances": distances}
+    return pa.table(
+        columns | {name: pa.ListArray.from_arrays(offsets, each.ravel()) for name, each in lists.items()}
+    )
+
+
+def _other_points(result: RowReader) -> InputError:
+    return InputError(f"the points are not those that {result.name} was made from; give --points its input")
+
+
+def _shards(points: _native.Input) -> Iterator[pa.Table]:
+    for start in range(0, points.rows, points.shard_rows):
+        shard = points.shard(start, min(start + points.shard_rows, points.rows))
+        yield pq.ParquetFile(pa.BufferReader(shard)).read(use_threads=False)
+
+
+def _matrix(shard: pa.Table) -> np.ndarray:
+    return pc.list_flatten(shard["vector"]).to_numpy().reshape(len(shard), -1)
+
+
+def _nearest(shards: Iterable[pa.Table], queries: np.ndarray, k: int) -> tuple[np.ndarray, np.ndarray]:
+    """The ids and the squared distances of each query's first `k` points in all the shards."""
+
+    def search(shard: pa.Table) -> tuple[np.ndarray, np.ndarray]:
+        ids, vectors = shard["id"].to_numpy(), _matrix(shard)
+        found = _search(ids, vectors, queries, min(k, len(ids)))
+        # The engine gives roots, which may be equal where the squares are not.
+        squared = np.zeros(found.shape)
+        for axis in range(queries.shape[1]):
+            squared += np.square(vectors[found, axis].astype(np.float64) - queries[:, axis, None])
+        return ids[found], squared
+
+    best: tuple[np.ndarray, np.ndarray] = np.zeros((len(queries), 0), np.uint64), np.zeros((len(queries), 0))
+    for lists in in_parallel(search, filter(len, shards), _THREADS):
+        ids, squared = map(np.hstack, zip(best, lists, strict=True))
+        order = np.lexsort((ids, squared))[:, :k]
+        best = np.take_along_axis(ids, order, 1), np.take_along_axis(squared, order, 1)
+    return best
+
+
+def _search(ids: np.ndarray, vectors: np.ndarray, queries: np.ndarray, k: int) -> np.ndarray:
+    """The rows of each query's first `k` vectors."""
+    index = _native.Index(inputs.from_memory(vectors, ids), 1)
+    found, places = np.unique(
+        np.frombuffer(index.nearest(inputs.from_memory(queries), k, 1)[0], np.uint64), return_inverse=True
+    )
+    return IdSet(found).find(ids)[0][places].reshape(-1, k)
+
+
+def _scale_of(result: RowReader) -> np.ndarray:
+    """The numbers that `as_numbers` in `crates/rounds/src/scores/ranks.rs` left in one of the result's files."""
+    for notes in in_parallel(result.notes_of, range(result.part_count)):
+        if text := notes.get(b"kestrel.ranks"):
+            return np.fromstring(text, np.int64, sep=" ")
+    raise InputError(f"{result.name} does not record its ranks, as an earlier version made it; run it again")
+
+
+def _combined(
+    distances: np.ndarray, theirs: np.ndarray, scale: np.ndarray, count: int, power: int
+) -> tuple[np.ndarray, np.ndarray]:
+    """Each list's default score, and whether its reason is "local", given its neighbours' k-distances."""
+    usual, ratio = float(scale[:1].astype(np.uint32).view(np.float32)[0]), _DUPLICATE_RATIO**power
+    own = distances[:, -1].astype(np.float64)
+    is_alone = ~((distances < theirs) & (distances > _VOUCHING_SHARE**power * own[:, None])).any(axis=1)
+    stand_in, theirs = np.minimum(own, usual), theirs.astype(np.float64)
+    is_group = ratio * theirs < stand_in[:, None]
+    mean, narrow_mean = (
+        np.where(is_group, stand_in[:, None], theirs).mean(axis=1),
+        theirs.clip(usual / ratio).mean(axis=1),
+    )
+    excess, may_be_odd = own - np.maximum(mean, stand_in), is_alone & (ratio * own > usual)
+    with np.errstate(all="ignore"):
+        measures = (
+            own + excess + is_alone * excess.clip(0),
+            np.where(may_be_odd & (own > mean), own / mean, 0),
+            np.where(may_be_odd & (own > narrow_mean) & is_group.any(axis=1), own / narrow_mean, 0),
+        )
+    rarities, rest = [], scale[1:]
+    for share, values in zip(_SHARES, measures, strict=True):
+        (first, _), counts, rest = np.split(rest, [2, 2 + rest[1]])
+        # A float's leading 16 bits are its bin. `higher` counts the job's values beyond each edge.
+        edges, higher = np.arange(first, first + len(counts) + 1) << 16, np.r_[counts[::-1].cumsum()[::-1], 0]
+        bits = values.clip(0, np.finfo(np.float32).max).astype(np.float32).view(np.uint32)
+        rarities.append((values > 0) * share * count / (1 + np.interp(bits, edges, higher)))
+    far, local = rarities[0].clip(1), np.maximum(*rarities[1:])
+    return np.maximum(far, local).astype(np.float32), local > far
