@@ -7,7 +7,7 @@ use rayon::prelude::*;
 
 use crate::layout::{Arranged, GROUP, Matrix, arrange};
 use crate::patch::{Patch, REPEATED};
-use crate::query::{Batch, Join, Partners, Progress, Search, Wanted, batch_rows};
+use crate::query::{Batch, Join, Partners, Product, Progress, Search, Wanted, batch_rows};
 use crate::simd::{LANES, Simd, prefetch_row, vectorised, with_simd};
 use crate::{Ball, Kernel, Lists, Matches, Omission, Points};
 
@@ -27,6 +27,7 @@ pub struct Index {
     patches: Vec<Patch>,
     kernel: Kernel,
     progress: Progress,
+    product: Product,
 }
 
 impl Index {
@@ -53,6 +54,7 @@ impl Index {
             patches: arranged.into_iter().map(patch).collect(),
             kernel,
             progress: Progress::default(),
+            product: Product::default(),
         })
     }
 
@@ -64,9 +66,10 @@ impl Index {
     /// Frees what searches have built. The next search builds it again.
     pub fn free_tables(&mut self) {
         self.patches = postcard::from_bytes(&self.skeleton()).expect("the skeleton was just written");
+        self.product = Product::default();
     }
 
-    /// Roughly how many of the lists that have been asked of this index are found, in percent.
+    /// Roughly how many of the lists that the running search was asked for are found, in percent. Between searches it is 0.
     pub fn percent_searched(&self) -> u8 {
         (100 * self.progress.answered.load(Relaxed) / self.progress.asked.load(Relaxed).max(1)).min(100) as u8
     }
@@ -91,6 +94,7 @@ impl Index {
             patches,
             kernel: Kernel::chosen(),
             progress: Progress::default(),
+            product: Product::default(),
         })
     }
 
@@ -127,12 +131,8 @@ impl Index {
             queries.chunks(batch_rows(k, points.dim).min(rows_max)).map(batch).collect::<Vec<_>>()
         };
         let batches = self.patches.par_iter().enumerate().flat_map_iter(batches_of).collect();
-        let mut partners = Partners::default();
-        if wanted.flags.is_none() && positions.len() == self.points.len() {
-            partners =
-                with_simd!(self.kernel, simd => Partners::find(simd, self.search(&partners, cancelled), k))?;
-        }
-        self.answer(self.search(&partners, cancelled), batches, positions.len(), k)
+        let is_whole = wanted.flags.is_none() && positions.len() == self.points.len();
+        self.answer(batches, Lists::empty(positions.len(), k), is_whole, cancelled)
     }
 
     /// For each row of `queries`, the first `k` points by (squared distance, id) whose squared distance
@@ -196,7 +196,7 @@ impl Index {
         let share = queries.len().div_ceil(rayon::current_num_threads()).next_multiple_of(4 * LANES).max(1);
         let batches = patches.flat_map(|rows| rows.chunks(batch_rows(k, queries.dim).min(GROUP).min(share)));
         let batches = batches.map(|rows| Batch::Foreign { queries, rows, limits_squared }).collect();
-        self.answer(self.search(&Partners::default(), cancelled), batches, queries.len(), k)
+        self.answer(batches, Lists::empty(queries.len(), k), false, cancelled)
     }
 
     /// For each row of `queries`, the positions that [match](Ball::matches) its ball, where `radii` has each
@@ -256,12 +256,29 @@ impl Index {
         }
     }
 
-    fn answer(&self, search: Search, batches: Vec<Batch>, rows: usize, k: usize) -> Option<Lists> {
-        let mut lists = Lists::empty(rows, k);
-        if k > 0 {
-            with_simd!(self.kernel, simd => search.run(simd, &batches, &mut lists))?;
-        }
-        Some(lists)
+    /// Fills the rows of some batches. With `is_whole`, they are all of the index's own points.
+    fn answer(
+        &self,
+        batches: Vec<Batch>,
+        mut lists: Lists,
+        is_whole: bool,
+        cancelled: Cancelled,
+    ) -> Option<Lists> {
+        let alone = Partners::default();
+        let (search, k) = (self.search(&alone, cancelled), lists.k);
+        let mut fill = || {
+            with_simd!(self.kernel, simd => {
+                if k == 0 || self.product.run(simd, search, &batches, &mut lists)? {
+                    return Some(());
+                }
+                let partners = if is_whole { &Partners::find(simd, search, k)? } else { &alone };
+                Search { partners, ..search }.run(simd, &batches, &mut lists)
+            })
+        };
+        let filled = fill();
+        self.progress.answered.store(0, Relaxed);
+        self.progress.asked.store(0, Relaxed);
+        filled.map(|()| lists)
     }
 }
 

@@ -16,6 +16,10 @@
 
 #![deny(missing_docs)]
 
+// The tests share their shapes of data with those outside the crate, which name it so.
+#[cfg(test)]
+extern crate self as kestrel_search;
+
 mod float64;
 mod index;
 mod layout;
@@ -25,6 +29,7 @@ mod patch;
 mod points;
 mod query;
 pub mod simd;
+mod within;
 
 pub use float64::{Float64Index, Float64Points};
 pub use index::{Cancelled, Index};
@@ -33,3 +38,4 @@ pub use matches::{Ball, Matches, Omission};
 pub use points::{Points, ROUND_UP, squared_distance};
 pub use query::thread_bytes;
 pub use simd::Kernel;
+pub use within::Found;

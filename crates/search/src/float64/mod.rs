@@ -22,7 +22,7 @@ use std::sync::OnceLock;
 
 use rayon::prelude::*;
 
-use crate::{Cancelled, Index, Kernel, Lists, Points};
+use crate::{Cancelled, Found, Index, Kernel, Lists, Points};
 use copies::Copies;
 use rounding::Rounding;
 use search::{Open, Search, first_width};
@@ -133,6 +133,41 @@ impl Float64Index {
         let mut search = Search::new(self, queries.vectors(), Lists::empty(open.len(), k), cancelled);
         let failed = search.attempt(&self.rounded, &open, first_width(k))?;
         search.finish(failed)
+    }
+
+    /// As [`Index::within`]. The rounded points within [`Rounding::reach`] of a limit include all that are within it.
+    pub fn within(
+        &self,
+        queries: &Float64Points,
+        limits_squared: &[f64],
+        found: Found,
+        cancelled: Cancelled,
+    ) -> Option<()> {
+        let (Rounded { rounding, index }, points, queries) =
+            (&self.rounded, self.points.vectors(), queries.vectors());
+        let rows = (0..limits_squared.len() as u32).into_par_iter();
+        let reach = |row: u32| rounding.reach(limits_squared[row as usize], rounding.error(queries.row(row)));
+        let reaches: Vec<f64> = rows.clone().map(reach).collect();
+        let measure = |row: usize, candidates: &[(f64, u64)]| {
+            let mut near = Vec::with_capacity(candidates.len());
+            for &(_, leader) in candidates {
+                let pairs = queries.row(row as u32).iter().zip(points.row(leader as u32));
+                let squared = ranking::sum_of_squares(pairs.map(|(a, b)| a - b));
+                if squared <= limits_squared[row] {
+                    near.extend(
+                        self.copies.of(leader as u32).map(|copy| (squared, self.points.ids[copy as usize])),
+                    );
+                }
+            }
+            crate::within::sort(&mut near);
+            found(row, &near);
+        };
+        index.within(&rounding.round_rows(queries, rows), &reaches, &measure, cancelled)
+    }
+
+    /// As [`Index::percent_searched`].
+    pub fn percent_searched(&self) -> u8 {
+        self.rounded.index.percent_searched()
     }
 
     /// How many distinct vectors there are. They are numbered so that near ones lie together.

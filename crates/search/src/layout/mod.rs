@@ -32,6 +32,9 @@ pub(crate) const GROUP: usize = LANES * LEAF;
 /// The most distinct vectors in a patch; [`kd`] numbers them in 16 bits.
 const PATCH_MAX: usize = 65536;
 
+/// Vectors of so many dimensions are *wide*, and may be searched by a matrix product.
+pub(crate) const WIDE_DIM_MIN: usize = 64;
+
 /// The most parts into which rows are cut at once.
 const PARTS_MAX: usize = 16;
 
@@ -155,7 +158,13 @@ fn arrange_patch<S: Simd>(
     axes: Option<&Axes>,
 ) -> Result<(Frame, Vec<u32>, bool), Vec<Vec<u32>>> {
     let mut coords = vec![0.0; rows.len() * matrix.dim];
-    matrix.copy_rows(simd, rows, &mut coords);
+    if matrix.dim < WIDE_DIM_MIN {
+        matrix.copy_rows(simd, rows, &mut coords);
+    } else {
+        // Wide vectors often make a single patch, whose copy would keep the other threads waiting.
+        let runs = rows.par_chunks(GROUP).zip(coords.par_chunks_mut(GROUP * matrix.dim));
+        runs.for_each(|(rows, out)| matrix.copy_rows(simd, rows, out));
+    }
     let patch = Matrix { dim: matrix.dim, coords: &coords };
     let original = |local: &Vec<u32>| local.iter().map(|&row| rows[row as usize]).collect();
     let mut frame = Frame::around(simd, patch);

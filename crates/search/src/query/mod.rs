@@ -17,6 +17,7 @@
 //! The range [`join`] shares steps 1 and 2, and can [`mask`] points out of them.
 //!
 //! Patches between which boxes rule out next to nothing are [`partners`], and compared [`both_ways`] instead.
+//! Among wide vectors, a [`product`] of all pairs may take the place of this whole *tree*.
 
 mod both_ways;
 mod boxes;
@@ -27,6 +28,7 @@ mod mask;
 mod partners;
 mod planes;
 mod probes;
+mod product;
 mod queries;
 mod scan;
 mod seed;
@@ -50,6 +52,7 @@ pub(crate) use join::Join;
 use mask::Mask;
 pub(crate) use partners::Partners;
 use probes::Probes;
+pub(crate) use product::Product;
 use queries::Queries;
 use scan::Scanner;
 use shortlist::{FarQuery, Shortlists};
