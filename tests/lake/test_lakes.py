@@ -135,6 +135,35 @@ def test_deletion_vectors_and_renamed_columns_of_a_delta_table_are_honoured(tmp_
     }
     (log / f"{0:020}.json").write_text("\n".join(json.dumps(dict([each])) for each in actions.items()))
     assert_reads(publish(tmp_path / "t"), set(range(5000)) - set(deleted))
+    later = actions["protocol"] | {name: (*names, "variantShredding") for name, names in features.items()}
+    (log / f"{1:020}.json").write_text(json.dumps({"protocol": later}))
+    with pytest.raises(errors.InputError, match="deletion vectors beside the feature variantShredding"):
+        kestrel.knn(tmp_path / "t")
+
+
+@pytest.mark.parametrize(
+    "feature", ["variantShredding", "variantShredding-preview", "variantType-preview", "typeWidening-preview"]
+)
+def test_features_of_delta_that_leave_the_vectors_alone_are_allowed(tmp_path, feature):
+    write_deltalake(tmp_path, rows(0, 100))
+    features = dict.fromkeys(("readerFeatures", "writerFeatures"), ("deletionVectors", feature))
+    protocol = {"minReaderVersion": 3, "minWriterVersion": 7, **features}
+    (tmp_path / f"_delta_log/{1:020}.json").write_text(json.dumps({"protocol": protocol}))
+    assert_reads(tmp_path, range(100))
+
+
+def test_each_file_of_icebergs_deletes_is_read_once(tmp_path, monkeypatch):
+    table = iceberg_table(tmp_path, rows(0, 1).schema)
+    for first in 0, 100, 200:
+        table.append(rows(first, first + 100))
+    paths = [task.file.file_path for task in table.scan().plan_files()]
+    for row in range(66):
+        pq.write_table(pa.table({"file_path": paths, "pos": [row] * 3}), path := tmp_path / f"{row}.deletes")
+        _commit_deletes(table, path, manifest.FileFormat.PARQUET, 3)
+    reads, read = [], store.read
+    monkeypatch.setattr(store, "read", lambda found, *more: reads.append(found.url) or read(found, *more))
+    assert sorted(kestrel.knn(table.metadata_location).ids) == [row for row in range(300) if row % 100 >= 66]
+    assert sum(url.endswith(".deletes") for url in reads) == 66
 
 
 def _delete_by_position(table, data_file: str, positions: list[int], folder: Path) -> None:

@@ -30,7 +30,10 @@ _DELTA_FEATURES = {
     "v2Checkpoint",
     "vacuumProtocolCheck",
     "variantType",
+    "variantType-preview",
 }
+#: These change nothing either, but the library refuses to read deletion vectors beside them.
+_DELTA_FEATURES_WITHOUT_DELETES = {"typeWidening-preview", "variantShredding", "variantShredding-preview"}
 #: What delta-rs calls its counts of the files that a commit adds, change data included, and of those that it removes.
 _DELTA_COUNTS = {
     ("add", "cdc"): ("num_added_files", "num_target_files_added", "numFilesAdded", "numRestoredFile"),
@@ -133,7 +136,7 @@ def _delta(root: str, version: int | None, log: list[store.Object], other_logs: 
         if other.lower() not in translations:
             raise _two_logs(root, "Delta Lake", other)
     features = set(table.protocol().reader_features or [])
-    if unknown := features - _DELTA_FEATURES:
+    if unknown := features - _DELTA_FEATURES - _DELTA_FEATURES_WITHOUT_DELETES:
         raise ValueError(f"it uses the feature {min(unknown)}")
     covered = checkpoints.latest(log, table.version())
     list(in_parallel(_require_whole, checkpoints.commits(log, covered, table.version())))
@@ -152,7 +155,12 @@ def _delta(root: str, version: int | None, log: list[store.Object], other_logs: 
     values = {name: _delta_partition(actions, name) for name in by if urls}
     partitions = {url: {name: values[name][row] for name in by} for row, url in enumerate(urls)}
     files = dict.fromkeys(urls)
-    for batch in pa.RecordBatchReader.from_stream(table.deletion_vectors()):
+    hindering = features & _DELTA_FEATURES_WITHOUT_DELETES
+    if hindering and actions["deletion_vector"].null_count < len(actions):
+        raise ValueError(
+            f"it has deletion vectors beside the feature {min(hindering)}; remove them with REORG TABLE ... APPLY (PURGE)"
+        )
+    for batch in () if hindering else pa.RecordBatchReader.from_stream(table.deletion_vectors()):
         for uri, is_live in zip(batch["filepath"].to_pylist(), batch["selection_vector"], strict=True):
             if (url := store.locate(urllib.parse.unquote(uri))) not in files:
                 raise ValueError(f"it has deletes for {url}, which is not among its files")
@@ -287,7 +295,6 @@ def _iceberg_members(kind, above: tuple = ()) -> Iterator[tuple[tuple, int]]:
 
 
 def _iceberg(url: str) -> TableSnapshot:
-    import pyarrow.compute as pc
     import pyarrow.parquet as pq
     from pyiceberg.io.pyarrow import schema_to_pyarrow
     from pyiceberg.manifest import DataFileContent, FileFormat
@@ -299,7 +306,8 @@ def _iceberg(url: str) -> TableSnapshot:
 
     table = open_table(url)
 
-    @functools.lru_cache(maxsize=64)
+    # Any data file may need any file of deletes. Their positions take about as much memory as the snapshot will.
+    @functools.cache
     def deletes_in(path: str, file_format: FileFormat) -> dict:
         with table.io.new_input(path).open() as file:
             if file_format == FileFormat.PUFFIN:
@@ -307,8 +315,10 @@ def _iceberg(url: str) -> TableSnapshot:
                 vectors = deletion_vectors_from_puffin_file(puffin)
                 return {vector.referenced_data_file: vector.to_vector() for vector in vectors}
             rows = pq.read_table(file, columns=["file_path", "pos"], page_checksum_verification=True)
-        targets = set(rows["file_path"].to_pylist())
-        return {target: rows.filter(pc.field("file_path") == target)["pos"] for target in targets}
+        groups = rows.unify_dictionaries().group_by("file_path").aggregate([("pos", "list")])
+        return dict(
+            zip(groups["file_path"].to_pylist(), (each.values for each in groups["pos_list"]), strict=True)
+        )
 
     def partition(file) -> dict[str, pa.Scalar]:
         return {
