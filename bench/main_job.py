@@ -1,7 +1,8 @@
 #!/usr/bin/env python3
-"""The main job: seconds from submit to commit, on a cluster that may lose a node in round three.
+"""The main job: seconds from submit to commit, on a cluster that may lose a node or a rack in round three.
 
     .venv/bin/python bench/main_job.py WORK_DIR --points 50e6 --nodes 32 --kill
+    .venv/bin/python bench/main_job.py WORK_DIR --data INPUT --nodes 40 --racks 8 --kill --calm-too
 
 It uses only the public commands, so the same file can time any commit: see --kestrel. Every run is
 verified. The last line of the output is the median time, in seconds.
@@ -19,7 +20,7 @@ import subprocess
 import sys
 import threading
 import time
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from pathlib import Path
 
 KESTREL = Path(sys.executable).with_name("kestrel")
@@ -47,10 +48,12 @@ class Cluster:
 
 
 @contextlib.contextmanager
-def fresh_cluster(work: Path, nodes: int, kestrel: Path = KESTREL) -> Iterator[Cluster]:
+def fresh_cluster(
+    work: Path, nodes: int, kestrel: Path = KESTREL, layout: Sequence[str] = ()
+) -> Iterator[Cluster]:
     cluster = Cluster(kestrel, work.absolute() / "cluster")
     try:
-        cluster.call("up", cluster.folder, "--nodes", nodes, "--cores", 1, "--memory", "4GiB")
+        cluster.call("up", cluster.folder, "--nodes", nodes, "--cores", 1, "--memory", "4GiB", *layout)
         yield cluster
     finally:
         cluster.call("down", cluster.folder)
@@ -93,11 +96,37 @@ def kill_in_round_three(cluster: Cluster, job_id: str, client: subprocess.Popen)
     return None
 
 
+def destroy_rack(
+    cluster: Cluster, rack: str, at_round: int, client: subprocess.Popen, status: dict
+) -> str | None:
+    """Kills the rack's hosts and removes their disks, etcd's data included, once `run` has ended the round before."""
+    hosts = [host for host in status["hosts"] if host["rack"] == rack]
+    nodes = [node for node in status["nodes"] if node["host"] in {host["name"] for host in hosts}]
+    pids = [each.get(name) for each in hosts + nodes for name in ("pid", "raylet_pid", "etcd_pid")]
+    pids += [status["ray"]["pid"] for host in hosts if host["name"] == status["ray"]["head"]]
+    ends = (re.match(r"round (\d) .* done", line) for line in client.stderr)
+    if not hosts or not any(end and int(end[1]) >= at_round - 1 for end in ends):
+        return None
+    # All are stopped first, or one would start another again.
+    for number in (signal.SIGSTOP, signal.SIGKILL):
+        for pid in filter(None, pids):
+            with contextlib.suppress(ProcessLookupError):
+                os.killpg(pid, number)
+    for each in hosts + nodes:
+        shutil.rmtree(each["dir"], ignore_errors=True)
+    sys.stderr.writelines(line for line in client.stderr if line.startswith("kestrel:"))
+    return rack
+
+
 def time_job(cluster: Cluster, job_id: str, options: argparse.Namespace, kill: bool) -> float:
     command = ["run", "points", "--job", job_id, *options.job_option]
+    status = cluster.status() if kill and options.racks else None
     started = time.monotonic()
     client = cluster.start(*command, stderr=subprocess.PIPE) if kill else cluster.start(*command, "--quiet")
-    killed = kill_in_round_three(cluster, job_id, client) if kill else None
+    if status:
+        killed = destroy_rack(cluster, f"rack{options.rack}", options.round, client, status)
+    else:
+        killed = kill_in_round_three(cluster, job_id, client) if kill else None
     if client.wait():
         sys.exit(f"job {job_id} did not commit")
     seconds = time.monotonic() - started
@@ -141,6 +170,19 @@ def parse_options() -> argparse.Namespace:
     add("--seed", type=int, default=0)
     add("--nodes", type=int, default=32, help="of one core and 4 GiB each")
     add("--kill", action="store_true", help="SIGKILL one node's process group when round three begins")
+    add(
+        "--racks",
+        type=int,
+        help="deal the hosts to this many racks; --kill then destroys one, with its disks",
+    )
+    add(
+        "--rack",
+        type=int,
+        default=0,
+        help="which one; 0 to 2 hold etcd's members, and 4 most often Ray's head",
+    )
+    add("--round", type=int, default=3, choices=range(1, 5), help="the round at whose start it is destroyed")
+    add("--copies", type=int, help="of each durable file")
     add("--calm-too", action="store_true", help="run an undisturbed job before each one with a kill")
     add("--quick", action="store_true", help="verify with --quick --top 200")
     add("--repeats", type=int, default=3)
@@ -159,8 +201,9 @@ def main() -> None:
         subprocess.run([sys.executable, *make], check=True)
         options.data = made
     times = []
+    layout = [f"--{name}={value}" for name in ("racks", "copies") if (value := getattr(options, name))]
     try:
-        with fresh_cluster(options.work, options.nodes, options.kestrel) as cluster:
+        with fresh_cluster(options.work, options.nodes, options.kestrel, layout) as cluster:
             started = time.monotonic()
             cluster.call("ingest", "points", options.data)
             print(f"ingest: {time.monotonic() - started:.2f} s", flush=True)

@@ -249,6 +249,16 @@ def partition(cluster: Cluster, victim: Victim, rng: Random) -> Iterator[None]:
         yield
 
 
+@action("dead switch")
+def dead_switch(cluster: Cluster, victim: Victim, rng: Random) -> Iterator[None]:
+    """The victims reach each other, and nothing else."""
+    rack = f"{{ {', '.join(host.address for host in victim.hosts)} }}"
+    with contextlib.ExitStack() as cuts:
+        for host in victim.hosts:
+            cuts.enter_context(host.dropping(f"ip saddr != {rack}", f"ip daddr != {rack}"))
+        yield
+
+
 @action("one-way partition")
 def one_way_partition(cluster: Cluster, victim: Victim, rng: Random) -> Iterator[None]:
     """The victim is deaf or mute; or it can be called but not call, or the reverse."""

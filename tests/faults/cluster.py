@@ -17,6 +17,7 @@ LEASE_SECONDS = 3
 RECOVERY_SECONDS = 120
 #: The first hosts, which alone can be members of etcd.
 CONTROL_HOSTS = 5
+RACKS = 3
 SETTINGS = {
     "run_dir": SCRATCH,
     "lease_seconds": LEASE_SECONDS,
@@ -46,11 +47,15 @@ def _is_running(process: subprocess.Popen) -> bool:
 class Cluster:
     """Three or four hosts, or five to seven if large. One runs two nodes, which must never count as two machines.
 
-    A wide cluster has twice as many nodes on each host.
+    A wide cluster has twice as many nodes on each host. A racked one has two hosts in each of three racks.
     """
 
-    def __init__(self, kestrel: Path, logs: Path, rng: Random, wide: bool, large: bool, settings: dict):
-        self.hosts = [Host(number) for number in range(rng.choice([5, 6, 7] if large else [3, 4, 4]))]
+    def __init__(
+        self, kestrel: Path, logs: Path, rng: Random, wide: bool, large: bool, settings: dict, racked=False
+    ):
+        count = rng.choice([2 * RACKS] if racked else [5, 6, 7] if large else [3, 4, 4])
+        self.hosts = [Host(number) for number in range(count)]
+        self._racked, self.copies = racked, settings.get("copies", 2)
         self.shared_host = rng.choice(self.hosts)
         self.failpoints = Failpoints(SCRATCH / "failpoints")
         self._kestrel = kestrel
@@ -66,6 +71,8 @@ class Cluster:
 
     def _write_config(self, settings: dict, nodes: int) -> Path:
         hosts = [f"{host.name}={host.address}" for host in self.hosts]
+        if self._racked:
+            hosts = [f"{host}@rack{number % RACKS}" for number, host in enumerate(hosts)]
         flags = [f"--set={name}={value}" for name, value in settings.items()]
         file = SCRATCH / "config" / "cluster.toml"
         sh(self._kestrel, "init", file.parent, f"--nodes-per-host={2 * nodes}", *flags, "--host", *hosts)
@@ -138,6 +145,9 @@ class Cluster:
     def writers(self, host: Host) -> list[int]:
         """The processes that sync files: nodes, their workers, and etcd."""
         return [pid for command in (NODE, "ray::", ETCD) for pid in host.pids(command)]
+
+    def rack_of(self, host: Host) -> list[Host]:
+        return self.hosts[self.hosts.index(host) % RACKS :: RACKS]
 
     def named(self, name: str) -> Host:
         return next(host for host in self.hosts if host.name == name)

@@ -22,6 +22,7 @@ from .schedule import (
     DESTRUCTIVE,
     DRAINED_DEPOSAL,
     LATE_SENDER,
+    LOST_RACK,
     OPERATIONS,
     ORDEALS,
     PACED_AIMS,
@@ -100,7 +101,7 @@ class Nemesis:
 
     def strike(self, fault: Fault) -> None:
         rng = Random(fault.seed)
-        if fault.action in (*OPERATIONS, *ORDEALS, DRAINED_DEPOSAL, RETURN):
+        if fault.action in (*OPERATIONS, *ORDEALS, DRAINED_DEPOSAL, RETURN, LOST_RACK):
             return getattr(self._operations, fault.action.replace(" ", "_"))(fault, rng)
         if fault.action in (*SCRIPTS, SLOW_COPY):
             scripts = {"depose a coordinator": self.depose, "amnesia": self.amnesia}
@@ -228,6 +229,8 @@ class Nemesis:
             return Victim(cluster.hosts)
         if fault.target == "etcd quorum":
             return Victim(rng.sample(cluster.etcd_hosts(self._status), 2))
+        if fault.target == "rack":
+            return Victim(cluster.rack_of(self.aim(replace(fault, target="holder"), holder, rng).hosts[0]))
         if fault.target == "late sender":
             sender = next(iter(self.failpoints.held(LATE_SENDER)), None)
             return self.aim(replace(fault, target="holder"), sender, rng)

@@ -21,7 +21,7 @@ from . import actions
 from .actions import Victim
 from .adoption import MAINTENANCE_SECONDS, Story
 from .client import Client, Turnstile
-from .cluster import CONTROL_HOSTS, LEASE_SECONDS, RECOVERY_SECONDS, Stuck, ails
+from .cluster import CONTROL_HOSTS, LEASE_SECONDS, RACKS, RECOVERY_SECONDS, Stuck, ails
 from .machines import SCRATCH, Host, sh
 from .schedule import COMBINED, DISK_AILMENTS, Fault
 
@@ -231,6 +231,27 @@ class Operations:
             job = workload.new_job(rng, regions=8, **COMBINED)
             if workload.run(nemesis.client, job).ok:
                 workload.persist(lambda: nemesis.client.verify(job))
+
+    def lose_a_rack(self, fault: Fault, rng: Random) -> None:
+        """A rack loses its power and its disks, and stays away until a batch is stored and a job has committed.
+
+        Every rack has a member of etcd. With three copies, the host that has none is taken from another rack instead.
+        """
+        nemesis, cluster, workload = self._nemesis, self._cluster, self._workload
+        with self._whole(fault):
+            hosts = nemesis.aim(fault, nemesis.catch(fault, rng), rng).hosts
+            if cluster.copies == 3:
+                hosts[1] = rng.choice([host for host in cluster.hosts[RACKS:] if host not in hosts])
+            with actions.power_loss(cluster, Victim(hosts), rng):
+                nemesis.let_go(fault)
+                for host in hosts:
+                    with actions.disk_out(cluster, host):
+                        host.disk.format()
+                workload.ingest_once(nemesis.client)
+                self._until(
+                    "a job without the rack", lambda: workload.run(nemesis.client, workload.new_job(rng)).ok
+                )
+            nemesis.recover()
 
     def restore_under_load(self, fault: Fault, rng: Random) -> None:
         """The catalog goes back while the clients ingest, run and read, and one keeps repeating a committed job.

@@ -34,7 +34,10 @@ def run_in_sandbox(seed: int, kestrel: Path, folder: Path) -> None:
     prepare_sandbox()
     is_wide = schedule.is_wide(seed) or schedule.is_ailing(seed)
     settings = IMPATIENT_WITH_DISKS if schedule.is_ailing(seed) else {}
-    cluster = Cluster(kestrel, folder / "logs", rng, is_wide, schedule.is_large(seed), settings)
+    settings = settings | ({"copies": 3} if schedule.has_three_copies(seed) else {})
+    cluster = Cluster(
+        kestrel, folder / "logs", rng, is_wide, schedule.is_large(seed), settings, schedule.is_racked(seed)
+    )
     workload = Workload(
         Client("first", kestrel, cluster.environment, "d", points, history, PATIENCE_SECONDS), seed
     )

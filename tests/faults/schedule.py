@@ -198,6 +198,21 @@ def is_lagging(seed: int) -> bool:
     return seed >= FIRST_LAGGING_SEED
 
 
+FIRST_RACKED_SEED = 6 * 10**9
+RACK_ACTIONS = ["power loss", "kill host", "pause host", "dead switch"]
+LOST_RACK = "lose a rack"
+"""The first fault of a racked run. See `operations`."""
+
+
+def is_racked(seed: int) -> bool:
+    """Seeds from six billion on are lagging too, but have six hosts in three racks, and faults that take a whole rack."""
+    return seed >= FIRST_RACKED_SEED
+
+
+def has_three_copies(seed: int) -> bool:
+    return is_racked(seed) and seed % 4 >= 2
+
+
 @dataclass(frozen=True)
 class Fault:
     action: str
@@ -261,6 +276,9 @@ def draw(seed: int, lease_seconds: float) -> Schedule:
             faults[2 * index] = as_ailment(faults[2 * index], action, lease_seconds)
     if is_lagging(seed) and not only:
         faults.insert(0, Fault(SLOW_COPY, "", "ingest", "", 0, 0, Random(f"{seed} lag").getrandbits(32)))
+    if is_racked(seed) and not only:
+        faults = [against_a_rack(fault, lease_seconds) for fault in faults]
+        faults.insert(0, lost_rack(seed))
     if any(fault.action == "restore" for fault in faults):
         faults.append(Fault(RETURN, "", "", "", 0, 0, Random(f"{seed} return").getrandbits(32)))
     return Schedule(one_at_a_time, faults, closing_fault(seed))
@@ -330,6 +348,23 @@ def as_ailment(fault: Fault, action: str, lease_seconds: float) -> Fault:
         failpoint=rng.choice(PHASES[phase]),
         seconds=lease_seconds + rng.choice([1, 5, 15]),
     )
+
+
+def against_a_rack(fault: Fault, lease_seconds: float) -> Fault:
+    """Has a plain fault strike, at the same moment, the whole rack of the process that it caught."""
+    if fault.action not in (*TARGETS, *PACED_ACTIONS):
+        return fault
+    rng = Random(f"{fault.seed} rack")
+    return replace(
+        fault, action=rng.choice(RACK_ACTIONS), target="rack", seconds=lease_seconds + rng.randint(1, 5)
+    )
+
+
+def lost_rack(seed: int) -> Fault:
+    rng = Random(f"{seed} rack")
+    phase = rng.choice(["ingest", "result write", "commit", "any stage", "any stage"])
+    points = [point for point in PHASES.get(phase, STAGE_POINTS) if point not in SLOW_PARTS]
+    return Fault(LOST_RACK, "rack", phase, rng.choice(points), 0, 0, rng.getrandbits(32))
 
 
 def amid_thefts(fault: Fault) -> Fault:
