@@ -125,6 +125,11 @@ class Driver:
         """From any thread."""
         self._events.put(json.dumps({event: body}))
 
+    @property
+    def live_nodes(self) -> dict[str, LiveNode]:
+        """The nodes that the schedule took to be up at its last step."""
+        return self._live_nodes
+
     def member(self, node: str) -> Member:
         """The node as the schedule knows it, which is as it was when it confirmed its files."""
         return self._live_nodes[node].member

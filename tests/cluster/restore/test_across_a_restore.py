@@ -148,7 +148,10 @@ def test_no_job_leaves_out_a_batch_that_is_an_orphan(restored):
 
 
 def test_a_repeated_run_does_not_vouch_for_a_result_that_is_gone(restored):
-    assert run(restored.rig, "deleted", "deleted").returncode == errors.DataLostError.exit_code
+    with pytest.raises(errors.DataLostError):
+        restored.rig.client.result("deleted").to_arrow()
+    assert run(restored.rig, "deleted", "deleted").returncode == 0
+    assert len(restored.rig.client.result("deleted").to_arrow()) == 100
     reply = run(restored.rig, "rerun", "rerun")
     assert reply.returncode == REFUSED and restored.folders["rerun"] in reply.stderr
 

@@ -55,6 +55,8 @@ class Job:
     tasks_left: int = 0
     #: By kind of file, the replication of its runs that failed or were cancelled.
     earlier_runs: dict = field(default_factory=dict)
+    #: For a remake, the folder of the result that it is to replace. See `jobs/remake.py`.
+    replaces: str | None = None
     #: The main figures of its report, once it has committed.
     summary: dict | None = None
     #: The revisions at which the record was first and last written; 0 if never. Not themselves stored.
@@ -161,6 +163,7 @@ def _describe(job: Job, progress: dict, leader: dict) -> dict:
         "options": job.options,
         "state": job.state,
         "submitted": job.submitted,
+        "committed": (job.started or job.submitted) + summary["seconds"] if summary else None,
         "round": LAST_ROUND if summary else progress.get("round", 0),
         "coordinator": leader.get("node", last_coordinator) if job.is_active else last_coordinator,
         "coordinator_pid": leader.get("pid") if job.is_active else None,
@@ -173,6 +176,7 @@ def _describe(job: Job, progress: dict, leader: dict) -> dict:
         "is_limit_out_of_reach": live.get("is_limit_out_of_reach", False),
         "waiting_for": live.get("waiting_for"),
         "slowest_nodes": live.get("slowest_nodes", []),
+        "lost": live.get("lost", []),
         "stalled": live.get("stalled"),
         "warning": summary.get("warning")
         or (summary.get("plan") or progress.get("plan") or {}).get("warning"),

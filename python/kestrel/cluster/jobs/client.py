@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import contextlib
 import itertools
 import threading
 import time
@@ -14,6 +15,7 @@ from kestrel.cluster.catalog import catalog, datasets, keys, records
 from kestrel.cluster.catalog.records import COORDINATOR, FORECASTS, JOBS, PROGRESS, Job
 from kestrel.cluster.errors import Restored, Unknown
 from kestrel.cluster.etcd import Clause, Delete, Entry, Etcd, Exists, Get, Mirror, Session
+from kestrel.cluster.jobs import remake
 from kestrel.cluster.restore import completeness
 from kestrel.core.options import JobOptions
 from kestrel.errors import ConflictError, JobFailedError, NotFoundError, UnavailableError
@@ -27,8 +29,8 @@ _STRICT_TRIES, _TRIES_MAX = 8, 200
 
 def submit(etcd: Etcd, job_id: str, dataset: str, options: JobOptions, *, same_batches: bool = False) -> Job:
     """Queues a new job on the batches acknowledged so far, or a failed one on those it had. If one of those has
-    been dropped, that takes `same_batches`. A job that is queued, running or committed is returned as it is.
-    After a restore, see `completeness`."""
+    been dropped, that takes `same_batches`. A job that is queued, running or committed is returned as it is,
+    but in place of one that has lost a file, its `remake`. After a restore, see `completeness`."""
     datasets.check_name("job", job_id)
     offered, deadline = set(), time.monotonic() + etcd.patience
     reads = [Get(JOBS + job_id), Get(keys.batch(dataset), prefix=True, keys_only=True)]
@@ -42,6 +44,8 @@ def submit(etcd: Etcd, job_id: str, dataset: str, options: JobOptions, *, same_b
                 return old
         completeness.check_job_id(etcd, job_id)
         if old and old.state == records.COMMITTED:
+            if folders := remake.batches_for(etcd, old):
+                return _submit_remake(etcd, old, folders)
             completeness.check_result(etcd, job_id, old.folder)
             return old
         completeness.check_dataset(etcd, dataset)
@@ -78,6 +82,24 @@ def submit(etcd: Etcd, job_id: str, dataset: str, options: JobOptions, *, same_b
         found, batches, pin = outcome.reads
         if outcome.succeeded:
             _native.failpoint("submit.after_record")
+
+
+def _submit_remake(etcd: Etcd, job: Job, folders: list[str]) -> Job:
+    """Queues the remake of a committed job on the batches with these folders, unless it is under way."""
+    again = remake.of(job)
+    entry = etcd.get(JOBS + again.id)
+    if entry and not (stopped := Job.decode(entry)).is_active:
+        etcd.txn([stopped.is_unchanged], remake.forget(stopped), idempotent=True)
+    seen, are_same = datasets.census(etcd, job.dataset, lets_ingests_pass=True)
+    pin = catalog.pin(job.dataset, again.id, job.options["k"], seen | {"only": folders})
+    read = Get(JOBS + again.id)
+    writes = [*queue_writes(etcd, again, after=None), *pin, read]
+    (found,) = etcd.txn([job.is_unchanged, again.is_unchanged, *are_same], writes, [read]).reads
+    if not found:
+        raise UnavailableError(
+            f"job {job.id} or its dataset changed as its result was to be made again; try again"
+        )
+    return Job.decode(found[0])
 
 
 def confirm_submitted(etcd: Etcd, job: Job) -> None:
@@ -125,8 +147,29 @@ def follow(
 ) -> Job:
     """Returns the job once it has committed. It goes on whether or not anybody follows it.
 
-    `on_queued` is told which job is running instead.
+    `on_queued` is told which job is running instead. For a remake it returns the job whose result was made again.
     """
+    if not job.replaces:
+        return _follow(etcd, job, patience, on_progress, on_queued)
+    try:
+        return _follow(etcd, job, patience, on_progress, on_queued)
+    except JobFailedError as ending:  # A remake's record goes when it succeeds, too.
+        original = records.find(etcd, job.id.removesuffix(remake.SUFFIX))
+        if original.state != records.COMMITTED or not remake.is_whole(etcd, original.folder):
+            raise UnavailableError(
+                f"a part of the result of job {original.id} is still lost: {ending}"
+            ) from None
+    catalog.confirm_sealed(etcd, original.folder)
+    return original
+
+
+def _follow(
+    etcd: Etcd,
+    job: Job,
+    patience: float,
+    on_progress: Callable[[dict], None],
+    on_queued: Callable[[str], None],
+) -> Job:
     changed = threading.Event()
     jobs, progresses = Mirror(etcd, JOBS, changed.set), Mirror(etcd, PROGRESS + job.id, changed.set)
     vigil, shown = _Vigil(etcd, patience), None
@@ -242,6 +285,9 @@ def _confirm_ended(etcd: Etcd, job: Job, *, may_stay: bool) -> None:
 def delete(etcd: Etcd, job_id: str) -> None:
     """Forgets a job, stopping it if it runs. Its files are collected soon after."""
     job = records.find(etcd, job_id)
+    if job.state == records.COMMITTED:
+        with contextlib.suppress(NotFoundError):
+            delete(etcd, job_id + remake.SUFFIX)
     while True:
         writes = [Delete(JOBS + job_id), Delete(PROGRESS + job_id)]
         writes += catalog.delete_result(job_id, job.dataset, job.folder, job.state == records.COMMITTED)

@@ -21,7 +21,7 @@ from kestrel.cluster.catalog.records import Job
 from kestrel.cluster.context import Context
 from kestrel.cluster.errors import Garbled
 from kestrel.cluster.etcd import Clause, Entry, Get, Leadership, Modified, Put, request_bytes_max
-from kestrel.cluster.jobs import question
+from kestrel.cluster.jobs import question, remake
 from kestrel.cluster.jobs.client import queue_writes
 from kestrel.cluster.jobs.commit import commit_writes, have_vanished, wait_at_the_gate
 from kestrel.cluster.jobs.progress import Publisher
@@ -124,7 +124,7 @@ class Execution:
             driver.close()
             self._start_again(job)
             return
-        publisher = Publisher(self._etcd, job.id, lambda: self._guards(job), self._context.node.name, earlier)
+        publisher = Publisher(self._context, job.id, lambda: self._guards(job), earlier)
         relocated_at = 0.0
         with contextlib.closing(driver.steps()) as steps, contextlib.closing(publisher):
             for _ in steps:
@@ -244,7 +244,14 @@ class Execution:
     def _start_again(self, job: Job) -> None:
         """Queues the job with an empty folder, since this release's tasks might misread the files in its own."""
         log.warning("job %s was begun by another release, and starts again", job.id)
-        fresh = Job(job.id, job.dataset, job.options, catalog.new_folder("job"), submitted=job.submitted)
+        fresh = Job(
+            job.id,
+            job.dataset,
+            job.options,
+            catalog.new_folder("job"),
+            submitted=job.submitted,
+            replaces=job.replaces,
+        )
         writes = [*catalog.abandon_folder(job.folder), *queue_writes(self._etcd, fresh, after=job)]
         self._etcd.txn(self._guards(job), writes)
 
@@ -261,7 +268,13 @@ class Execution:
         is then still running, so the coordinator takes it up again, and makes the missing copies.
         """
         wait_at_the_gate(self._context)
-        if reason := completeness.against_commit(self._context, job.id, job.dataset, job.folder):
+        owner = remake.original(self._etcd, job) if job.replaces else job
+        if not owner or (job.replaces and remake.is_whole(self._etcd, owner.folder)):
+            # The result was deleted, or its holders are back, and somebody may be reading it.
+            writes = remake.forget(job) + catalog.abandon_folder(job.folder)
+            self._etcd.txn(self._guards(job), writes, idempotent=True)
+            return None
+        if reason := completeness.against_commit(self._context, owner.id, job.dataset, job.folder):
             # Its snapshot may lack a batch, so a retry takes a new one.
             return self.fail(job, reason, unpins=True)
         files = [
@@ -270,7 +283,7 @@ class Execution:
         ]
         report = json.loads(driver.schedule.report(driver.now()))
         report |= {
-            "job": job.id,
+            "job": owner.id,
             "dataset": job.dataset,
             "batches": [batch.name for batch in snapshot.batches],
             "batch_folders": [batch.folder for batch in snapshot.batches],
@@ -282,14 +295,17 @@ class Execution:
             report["repeats"] = left_out
         if features := next((batch.features for batch in snapshot.batches if batch.features), None):
             report["features"] = list(features)
-        result = Result(job.id, job.dataset, job.folder, snapshot.points, job.spec["k"], snapshot.revision)
-        writes = commit_writes(job, result, files, report, request_bytes_max(self._context.config))
+        owner, given_up = remake.succession(owner, job, report["digest"]) if job.replaces else (job, [])
+        result = Result(owner.id, job.dataset, job.folder, snapshot.points, job.spec["k"], snapshot.revision)
+        writes = given_up + commit_writes(
+            owner, result, files, report, request_bytes_max(self._context.config)
+        )
         labels.store_label(self._detector.store, self._etcd, job.folder, writes)
         holders_stay = [is_unchanged(driver.member(node)) for node in {n for f in files for n in f.nodes}]
         _native.failpoint("commit.before")
         # A catalog that begins after this finds the label, and so refuses the job's id.
         wait_at_the_gate(self._context)
-        conditions = self._guards(job) + catalog.is_open(job.folder) + holders_stay
+        conditions = [*self._guards(job), owner.is_unchanged, *catalog.is_open(job.folder), *holders_stay]
         is_whole = not have_vanished(self._context, self._detector.store, job.folder, files, driver.member)
         _native.failpoint("commit.after_last_look")
         is_committed = is_whole and self._etcd.txn(conditions, writes).succeeded

@@ -8,7 +8,8 @@ import threading
 from collections.abc import Callable
 
 from kestrel.cluster.catalog.records import PROGRESS
-from kestrel.cluster.etcd import Clause, Etcd, Get, Modified, Put
+from kestrel.cluster.context import Context
+from kestrel.cluster.etcd import Clause, Get, Modified, Put
 from kestrel.errors import KestrelError
 from kestrel.runtime.driver import Driver
 
@@ -24,10 +25,19 @@ class Publisher:
     """`earlier` is what an earlier coordinator published. The round and the share done never go back."""
 
     def __init__(
-        self, etcd: Etcd, job_id: str, guards: Callable[[], list[Clause]], coordinator: str, earlier: dict
+        self, context: Context, job_id: str, guards: Callable[[], list[Clause]], earlier: dict
     ) -> None:
-        self._etcd, self._key, self._guards = etcd, PROGRESS + job_id, guards
-        self._latest = {"round": 0, "progress": 0.0, "plan": None, **earlier, "coordinator": coordinator}
+        self._etcd, self._key, self._guards = context.etcd, PROGRESS + job_id, guards
+        #: It also learns of the nodes that were added since this one read the cluster file.
+        self._host_of = {node.name: node.host for node in context.config.nodes.values()}
+        self._live_count = -1
+        self._latest = {
+            "round": 0,
+            "progress": 0.0,
+            "plan": None,
+            **earlier,
+            "coordinator": context.node.name,
+        }
         self._next_at, self._crashes = 0.0, 0
         self._changed = threading.Event()
         self._closed = False
@@ -45,6 +55,7 @@ class Publisher:
             now < self._next_at
             and driver.schedule.round() <= old["round"]
             and driver.crashes == self._crashes
+            and len(driver.live_nodes) == self._live_count
         ):
             return
         self._next_at, self._crashes = now + _INTERVAL_SECONDS, driver.crashes
@@ -53,8 +64,17 @@ class Publisher:
             new["plan"] = outline(json.loads(plan))
         done = 0.0 if new["seconds_left"] is None else min(0.99, now / (now + new["seconds_left"]))
         monotonic = {"round": max(old["round"], new["round"]), "progress": max(old["progress"], done)}
-        self._latest = old | new | monotonic | {"seconds": now}
+        self._latest = old | new | monotonic | self._losses(driver) | {"seconds": now}
         self._changed.set()
+
+    def _losses(self, driver: Driver) -> dict[str, list[str]]:
+        """What the job has `lost`: a host, or a node whose host has others left. It cannot lose what it `never_had`."""
+        live = {name: each.member.host for name, each in driver.live_nodes.items()}
+        self._live_count, self._host_of = len(live), self._host_of | live
+        away, hosts = self._host_of.keys() - live.keys(), set(live.values())
+        never_had = away.intersection(self._latest.get("never_had", away))
+        lost = {name if self._host_of[name] in hosts else self._host_of[name] for name in away - never_had}
+        return {"lost": sorted(lost), "never_had": sorted(never_had)}
 
     def close(self) -> None:
         """Ends the thread that publishes."""

@@ -115,7 +115,8 @@ def check_result(etcd: Etcd, job: str, folder: str) -> None:
     silent = {entry.key.removeprefix(keys.UNHEARD) for entry in etcd.list(keys.UNHEARD)}
     if not all(file.nodes for file in files):
         raise DataLostError(
-            f"job {job} has committed, but every copy of a part of its result is gone; "
+            f"job {job} has committed, but every copy of a part of its result is gone, and a batch of it was dropped or "
+            "cannot be read; "
             f"`kestrel delete {job}` and run it again"
         )
     if doubtful := next((file.nodes for file in files if silent.issuperset(file.nodes)), None):

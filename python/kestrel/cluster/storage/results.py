@@ -61,7 +61,7 @@ class JobResult(Questions):
     @cached_property
     def _folder(self) -> SealedFolder:
         job = self.record.job
-        remedy = f"`kestrel delete {job}` and run the job again"
+        remedy = "repeat the job's `kestrel run`, which makes it again"
         return SealedFolder(self._config, self._etcd, self.record.folder, f"the result of job {job}", remedy)
 
     @cached_property
