@@ -1,4 +1,4 @@
-"""Starting and stopping machines: `up`, `down`, `init`, `rotate`, `host` and `node`."""
+"""Starting and stopping machines: `up`, `down`, `init`, `add-host`, `issue`, `rotate`, `host` and `node`."""
 
 import argparse
 import json
@@ -32,7 +32,7 @@ def register(commands) -> None:
         "init", help="write the settings and secrets of a cluster of separate machines"
     )
     add = init.add_argument
-    add("dir", metavar="DIR", type=Path, help="where to write them; copy it to every machine")
+    add("dir", metavar="DIR", type=Path, help="where to write them")
     add(
         "--host",
         nargs="+",
@@ -47,11 +47,28 @@ def register(commands) -> None:
     _add_layout_options(init, "1, not enforced")
     init.set_defaults(run=_init)
 
+    grow = commands.add_parser("add-host", help="add machines to the settings of a cluster")
+    grow.add_argument("dir", metavar="DIR", type=Path, help="as given to `init`")
+    grow.add_argument(
+        "hosts", nargs="+", metavar="[NAME=]ADDRESS[@RACK]", help="each is set up like the last host"
+    )
+    grow.set_defaults(run=_add_host)
+
+    issue = commands.add_parser(
+        "issue",
+        help="write the folder for one machine, without the authority's key",
+        description="Writes the settings, the tokens and a certificate of the machine's own to OUT.",
+    )
+    issue.add_argument("dir", metavar="DIR", type=Path, help="as given to `init`")
+    issue.add_argument("out", metavar="OUT", type=Path)
+    issue.add_argument("--host", metavar="NAME", help="(default: a client that may ingest and run jobs)")
+    issue.set_defaults(run=_issue)
+
     rotate = commands.add_parser(
         "rotate",
         help="replace the cluster's credentials",
         description="Writes a new certificate authority and new tokens to DIR. Stop every host first. Once "
-        "they have DIR and are started again, every port refuses the old credentials.",
+        "they have their new folders and are started again, every port refuses the old credentials.",
     )
     rotate.add_argument("dir", metavar="DIR", type=Path, help="as given to `init` or `up`")
     rotate.add_argument(
@@ -170,11 +187,38 @@ def _init(arguments: argparse.Namespace) -> None:
     config = layout.for_machines(arguments.dir, machines, node_size, settings)
     last_port = max(host.worker_ports[1] for host in config.hosts.values())
     print(f"Wrote {config.path}: {len(config.nodes)} nodes, on ports {arguments.port} to {last_port}.")
-    print(f"Copy {config.path.parent} to every machine, and run there: kestrel host --cluster {config.path}")
+    _say_how_to_start(config.path.parent)
     if not config.settings.etcd_endpoints:
         first = config.control_hosts[0].name
-        print(f"Then, once, on {first}: kestrel etcd found --cluster {config.path}")
+        print(f"Then, once, on {first}: kestrel etcd found --cluster OUT")
     print(f"Give those who may only read {config.path.parent / 'read-only'} alone.")
+
+
+def _say_how_to_start(folder: Path) -> None:
+    print(f"For each machine: kestrel issue {folder} OUT --host NAME")
+    print("Copy OUT to it, and run there: kestrel host --cluster OUT")
+
+
+def _add_host(arguments: argparse.Namespace) -> None:
+    from kestrel.cluster.config import Config
+    from kestrel.cluster.host import layout
+
+    old = Config.load(arguments.dir)
+    config = layout.add_hosts(old, [layout.Machine.parse(text) for text in arguments.hosts])
+    print(f"Wrote {config.path}: {len(config.nodes)} nodes on {len(config.hosts)} hosts.")
+    _say_how_to_start(config.path.parent)
+    if config.control_hosts != old.control_hosts:
+        print(
+            "It is among the first five hosts, so give the others the new file, and restart them one at a time."
+        )
+
+
+def _issue(arguments: argparse.Namespace) -> None:
+    from kestrel.cluster.config import Config
+    from kestrel.cluster.host import credentials
+
+    credentials.issue(Config.load(arguments.dir), arguments.host, arguments.out)
+    print(f"Wrote {arguments.out}, for {arguments.host or 'a client'}.")
 
 
 def _rotate(arguments: argparse.Namespace) -> None:
@@ -183,7 +227,7 @@ def _rotate(arguments: argparse.Namespace) -> None:
 
     config = Config.load(arguments.dir)
     credentials.rotate(config, read_only=arguments.read_only)
-    print(f"Wrote new secrets. Copy {config.path.parent} to every machine, and start each host afresh:")
+    print("Wrote new secrets. `kestrel issue` every machine its folder again, and start each host afresh:")
     print("the old credential works on any that has not been.")
     print(f"Give those who may only read {config.path.parent / 'read-only'} again.")
     if not arguments.read_only and (config.settings.etcd_endpoints or config.settings.ray_address):

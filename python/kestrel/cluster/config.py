@@ -33,7 +33,7 @@ CATALOG_ID_FILE = "catalog-id"
 #: What some settings were called in earlier releases, and are called now.
 FORMER_NAMES = {"upkeep_seconds": "maintenance_seconds"}
 #: These are left out of the file while they have these values, so that earlier releases can still read it.
-_UNWRITTEN = (("rack", ""), ("copies", 2))
+_UNWRITTEN = (("rack", ""), ("copyset", ""), ("copies", 2))
 
 
 def check_name(name: object, of: str) -> None:
@@ -56,6 +56,8 @@ class Host:
     worker_ports: tuple[int, int] = (0, 0)
     #: The rack or zone whose hosts may all be lost together. Either every host names one, or none does.
     rack: str = ""
+    #: The copyset of a host that was added later. Naming it keeps every other host in its own.
+    copyset: str = ""
 
     etcd_port = property(lambda self: self.port + 1)
     etcd_peer_port = property(lambda self: self.port + 2)
@@ -229,8 +231,8 @@ class Config:
 
     def copyset(self, host: str) -> str:
         """The name of the host's copyset. Each rack's hosts are dealt out in turn, so a copyset spans many racks."""
-        in_turn = [each.name for hosts in self.racks.values() for each in hosts]
-        return str(in_turn.index(host) % max(1, len(in_turn) // COPYSET_HOSTS))
+        in_turn = [each.name for hosts in self.racks.values() for each in hosts if not each.copyset]
+        return str(self.hosts[host].copyset or in_turn.index(host) % max(1, len(in_turn) // COPYSET_HOSTS))
 
     @cached_property
     def oversubscription(self) -> float:
@@ -247,6 +249,10 @@ class Config:
     def nodes_on(self, host: str) -> list[Node]:
         """The nodes of one host, in the file's order."""
         return [node for node in self.nodes.values() if node.host == host]
+
+    def addresses_of(self, host: str) -> list[str]:
+        """All that the host's certificate must name."""
+        return [self.host(host).address, self.host(host).ip, *(node.address for node in self.nodes_on(host))]
 
     def host(self, name: str) -> Host:
         """The host of that name. Raises `ConfigError` if there is none."""

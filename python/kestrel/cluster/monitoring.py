@@ -158,6 +158,10 @@ def cluster_metrics(config: Config, etcd: Etcd) -> str:
         state["oldest_scrub_seconds"],
     )
     jobs = state["jobs"]
+    commits = sorted((job["committed"], job["dataset"]) for job in jobs if job["committed"])
+    for dataset, time in {dataset: time for time, dataset in commits}.items():
+        meaning = "When the dataset's latest result committed, in Unix time."
+        page.add("last_commit_timestamp_seconds", meaning, time, dataset=dataset)
     for job in jobs:
         if job in jobs[-_JOBS_SHOWN:] or job["state"] in (records.QUEUED, records.RUNNING):
             # Prometheus keeps the label `job` for itself.
@@ -173,5 +177,7 @@ def cluster_metrics(config: Config, etcd: Etcd) -> str:
             page.add("job_progress", "The share of the job that is done.", job["progress"], **labels)
             page.add("job_stalled", "Whether nothing of the job can run.", bool(job["stalled"]), **labels)
             page.add("job_seconds", "How long the job has run.", job["seconds"], **labels)
+            page.add("job_seconds_left", "The time that it expects to need.", job["seconds_left"], **labels)
+            page.add("job_losses", "Hosts and single nodes that it has lost.", len(job["lost"]), **labels)
             page.add("job_replication", "Bytes exchanged over input bytes.", job["replication"], **labels)
     return page.text()

@@ -77,7 +77,8 @@ class NodeProcess:
             census.SEEN_PATH: lambda body: census.answer(fence, body),
             inventory.PATH: inventory.Inventory(node, self._probe, config.oversubscription).page,
         }
-        web.serve(registry, node.name, (node.address, node.metrics_port), page, shared=[inventory.PATH])
+        address = node.address, node.metrics_port
+        web.serve(registry, node.name, address, page, [inventory.PATH], is_healthy=lambda: self._serving)
         keep_running("supervisor", self._watch_supervisor, self._stop)
         try:
             while not self._stop.is_set():

@@ -182,10 +182,9 @@ class ProcessRegistry:
                     os.truncate(path, 0)
 
     def certificate_files(self, name: str) -> tuple[str, str, str]:
-        """The paths of the authority, and of a new certificate for this host and its key."""
+        """The paths of the authority, and of a certificate for this host and its key."""
         secrets = self.config.secrets
-        addresses = [node.address for node in self.config.nodes_on(self.host.name)]
-        texts = secrets.authority, *secrets.identity(self.host.address, self.host.ip, *addresses)
+        texts = secrets.authority, *secrets.identity(*self.config.addresses_of(self.host.name))
         paths = [self.folder / f"{name}-{part}.pem" for part in ("ca", "cert", "key")]
         for path, text in zip(paths, texts, strict=True):
             write_private(path, text)

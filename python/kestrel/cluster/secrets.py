@@ -1,7 +1,8 @@
 """The cluster's credentials: files in one folder, so that none appears in a log or an argument.
 
-The full credential is `token` (Flight, Ray, HTTP) and `ca-key.pem`, from which each process signs its own
-certificate (etcd, TLS). The read-only credential is a folder with `read-token` and `ca.pem` alone.
+The full credential is `token` (Flight, Ray, HTTP) and a certificate (etcd, TLS). A folder that was issued to one host
+has its certificate. In the folder that has `ca-key.pem`, each process signs its own.
+The read-only credential is a folder with `read-token` and `ca.pem` alone.
 `credentials` replaces them.
 """
 
@@ -17,6 +18,8 @@ from kestrel.core.files import write_private
 from kestrel.runtime.member import SERVER_NAME
 
 READ_ONLY_FILES = ("read-token", "ca.pem")
+#: A certificate and its key, which stand in for the authority's key.
+IDENTITY_FILES = ("cert.pem", "key.pem")
 
 
 class Secrets:
@@ -55,6 +58,11 @@ class Secrets:
         """Whether this is the credential that can only read."""
         return not self.has("token") and self.has("read-token")
 
+    @property
+    def is_issued(self) -> bool:
+        """Whether the folder has a certificate in place of the authority's key."""
+        return self.has("cert.pem") and not self.has("ca-key.pem")
+
     @cached_property
     def token(self) -> str:
         """The strongest token that this folder holds."""
@@ -71,7 +79,9 @@ class Secrets:
         return self.read("ca.pem")
 
     def identity(self, *addresses: str) -> tuple[str, str]:
-        """A new certificate and its key, in PEM, for a client or for a server at `addresses`."""
+        """A certificate and its key, in PEM, for a client or for a server at `addresses`."""
+        if self.is_issued:
+            return tuple(map(self.read, IDENTITY_FILES))
         names = list(dict.fromkeys([SERVER_NAME, "localhost", "127.0.0.1", *addresses]))
         try:
             return _native.new_identity(self.read("ca-key.pem"), names)

@@ -1,4 +1,4 @@
-"""A small HTTPS server that asks every request for a token, and its client."""
+"""A small HTTPS server that asks every request but a health check for a token, and its client."""
 
 from __future__ import annotations
 
@@ -30,6 +30,8 @@ STRANGERS_MAX = 256
 TIMEOUT_SECONDS = 5
 #: How long a client usually waits for each step of a request.
 FETCH_SECONDS = 2
+#: The one page that needs no token. It says only whether the process serves.
+HEALTH_PATH = "/health"
 #: From a request's body to the reply's. Either token may call any route but a `privileged` one.
 Route = Callable[[bytes], str]
 
@@ -82,6 +84,9 @@ class _Handler(BaseHTTPRequestHandler):
         length = self.headers.get("Content-Length", "0")
         if not length.isdecimal() or int(length) > BODY_BYTES_MAX:
             return 413, "the request is too large"
+        if self.path == HEALTH_PATH and self.server.is_healthy:
+            self.rfile.read(int(length))
+            return (200, "ok") if self.server.is_healthy() else (503, "not serving")
         offered = self.headers.get("Authorization", "").encode()
         known = (self.server.shared_turns if self.path in self.server.shared else self.server.turns).items()
         turns = next((own for header, own in known if hmac.compare_digest(offered, header)), None)
@@ -128,6 +133,7 @@ class _Handler(BaseHTTPRequestHandler):
 class _Server(socketserver.TCPServer):
     allow_reuse_address = True
     request_queue_size = 1024
+    is_healthy: Callable[[], bool] | None = None
 
     def __init__(
         self,
@@ -176,11 +182,13 @@ def serve(
     routes: dict[str, Route],
     shared: Collection[str] = (),
     privileged: Collection[str] = (),
+    is_healthy: Callable[[], bool] | None = None,
 ) -> None:
     """Serves until the process ends.
 
     The `shared` routes make one answer for all who wait. Their requests have turns of their own, and so hold up no other.
     The `privileged` routes change something, and refuse the readers' token. No route may be both.
+    Anyone may have `is_healthy` called, so it must do no work.
     """
     tls = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
     tls.load_cert_chain(*registry.certificate_files(name)[1:])
@@ -190,6 +198,7 @@ def serve(
     except OSError as error:
         remedy = f"free the port, or change it in {registry.config.path}"
         raise ConfigError(f"cannot listen on {address[0]}:{address[1]}: {error.strerror}; {remedy}") from None
+    server.is_healthy = is_healthy
     threading.Thread(target=server.serve_forever, args=(None,), name="https", daemon=True).start()
 
 

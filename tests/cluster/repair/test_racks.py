@@ -83,8 +83,6 @@ def test_the_rack_of_the_coordinator_and_of_a_member_of_etcd_is_destroyed_in_a_j
     assert_reads_whole(rig, "first", points)
 
     no_repair.unlink()
-    for held in no_repair.parent.glob("repair.before_copy.*"):
-        held.unlink(missing_ok=True)
     rig.cluster.wait_for(lambda status: not status["short_of_copies"])
     assert is_spread(config, "files/*/*.parquet")
 

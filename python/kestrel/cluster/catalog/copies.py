@@ -50,6 +50,10 @@ class CopyList:
         nodes = self.copies.nodes if node in self.copies.nodes else (*self.copies.nodes, node)
         self._swap(nodes, _without(self.copies.leaving, node), is_unchanged(holder), *conditions)
 
+    def put_last(self, node: str) -> None:
+        """Makes a holder the first to give its copy up, if there are more than enough."""
+        self._swap((*_without(self.copies.nodes, node), node), self.copies.leaving)
+
     def strike(self, node: str) -> None:
         """The node has no good copy, and is unlinking nothing."""
         self._swap(_without(self.copies.nodes, node), _without(self.copies.leaving, node))

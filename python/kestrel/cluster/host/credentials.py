@@ -1,6 +1,6 @@
 """Handing out and replacing the cluster's credentials.
 
-The full credential includes the authority's key, which is all that etcd asks for. So it is revoked only
+The full credential includes a certificate from the authority, which is all that etcd asks for. So it is revoked only
 by replacing the authority and both tokens together.
 """
 
@@ -8,17 +8,20 @@ import contextlib
 import hashlib
 import json
 import shutil
+from dataclasses import replace
 from pathlib import Path
 
 from kestrel.cluster.config import Config
 from kestrel.cluster.errors import ConfigError
 from kestrel.cluster.processes import ProcessRegistry
-from kestrel.cluster.secrets import READ_ONLY_FILES
+from kestrel.cluster.secrets import IDENTITY_FILES, READ_ONLY_FILES
 from kestrel.core.files import write_private
 from kestrel.errors import AccessDeniedError, ConflictError
 
 #: The files that must all change if the full credential does.
 _FULL_FILES = ("token", "ca.pem", "ca-key.pem", "read-token")
+#: The files that are the same on every host.
+_SHARED_FILES = ("token", *READ_ONLY_FILES, "etcd-ca.pem", "etcd-cert.pem", "etcd-key.pem", "ray-token")
 
 
 def write_read_only(config: Config) -> None:
@@ -29,12 +32,37 @@ def write_read_only(config: Config) -> None:
     shutil.copy(config.path, reader)
 
 
+def issue(config: Config, host: str | None, out: Path) -> None:
+    """Writes what one host needs, or with None a client that may write, into `out`. The authority's key stays behind."""
+    _require_authority(config)
+    if (out / "secrets/ca-key.pem").exists():
+        raise ConflictError(f"{out} holds an authority's key: choose another folder")
+    identity = config.secrets.identity(*(config.addresses_of(host) if host else ()))
+    shared = (path for path in config.secrets.folder.iterdir() if path.name in _SHARED_FILES)
+    texts = {path.name: path.read_text() for path in shared} | dict(
+        zip(IDENTITY_FILES, identity, strict=True)
+    )
+    for name, text in texts.items():
+        write_private(out / "secrets" / name, text, durable=True)
+    settings = replace(config.settings, secrets="secrets")
+    replace(config, path=out.absolute() / config.path.name, settings=settings).save()
+
+
+def _require_authority(config: Config) -> None:
+    if not config.secrets.has("ca-key.pem"):
+        raise AccessDeniedError(
+            f"{config.secrets.folder} lacks the authority's key: use the folder that `init` wrote"
+        )
+
+
 def rotate(config: Config, *, read_only: bool) -> None:
     """Replaces every credential, or the readers' token alone. A host takes them up when it next starts."""
     if not config.secrets.has("token"):
         raise AccessDeniedError(
             f"{config.secrets.folder} lacks the full credential: rotate the folder that has it"
         )
+    if config.secrets.is_issued:
+        _require_authority(config)
     # A running process reads the authority's key afresh for each certificate, and would mix old and new.
     running = [name for name in config.hosts if any(ProcessRegistry(config, name).running())]
     if running and not read_only:
@@ -52,8 +80,8 @@ def check(registry: ProcessRegistry) -> set[str]:
         before = json.loads(_record_path(registry).read_text())
     except (OSError, ValueError):
         return set()
-    changed = {name for name, digest in digests.items() if before.get(name) != digest}
-    if changed - {"read-token"} and (stale := [name for name in _FULL_FILES if name not in changed]):
+    changed = {name for name, digest in digests.items() if before.get(name, digest) != digest}
+    if changed - {"read-token"} and (stale := [name for name in digests if name in before.keys() - changed]):
         raise ConfigError(
             f"{registry.config.secrets.folder} has a new {' and '.join(sorted(changed))} but the old "
             f"{' and '.join(stale)}, so the old credential would still work: run `kestrel rotate` "
@@ -82,4 +110,5 @@ def _record_path(registry: ProcessRegistry) -> Path:
 
 def _digests(registry: ProcessRegistry) -> dict[str, str]:
     secrets = registry.config.secrets
-    return {name: hashlib.sha256(secrets.read(name).encode()).hexdigest() for name in _FULL_FILES}
+    names = (name for name in _FULL_FILES if not (name == "ca-key.pem" and secrets.is_issued))
+    return {name: hashlib.sha256(secrets.read(name).encode()).hexdigest() for name in names}

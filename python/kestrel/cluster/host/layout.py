@@ -7,7 +7,8 @@ import json
 import os
 import random
 import socket
-from dataclasses import dataclass, fields
+from collections import defaultdict
+from dataclasses import dataclass, fields, replace
 from itertools import zip_longest
 from pathlib import Path
 
@@ -106,7 +107,7 @@ def _write(config: Config) -> Config:
 def for_machines(folder: Path, machines: Machines, size: NodeSize, settings: dict) -> Config:
     """Writes the settings and secrets of a new cluster on separate machines into `folder`."""
     path = folder.absolute() / "cluster.toml"
-    hosts, nodes = _lay_out(machines, size)
+    hosts, nodes = _lay_out(machines, size, {}, {})
     if path.exists():
         raise ConflictError(f"{path} exists: edit it, or choose another folder")
     # The first hosts of the file hold etcd, so they are taken from each rack in turn.
@@ -115,20 +116,51 @@ def for_machines(folder: Path, machines: Machines, size: NodeSize, settings: dic
     return _write(Config(path, _settings(settings), control_hosts | hosts, nodes))
 
 
-def _lay_out(machines: Machines, size: NodeSize) -> tuple[dict[str, Host], dict[str, Node]]:
-    hosts: dict[str, Host] = {}
-    nodes: dict[str, Node] = {}
-    next_port: dict[str, int] = {}
+def add_hosts(config: Config, new: list[Machine]) -> Config:
+    """Appends hosts to the cluster file. Each is laid out like its last host, and joins the smallest copyset."""
+    last = list(config.hosts.values())[-1]
+    if not (nodes := config.nodes_on(last.name)) or not last.worker_ports[1]:
+        raise ConfigError(
+            f"`kestrel init` did not lay out {last.name}, the last host of {config.path}: edit the file"
+        )
+    machines = Machines(new, len(nodes), min(host.port for host in config.hosts.values()), last.dir.parent)
+    hosts, all_nodes = _lay_out(
+        machines, NodeSize(nodes[0].cores, nodes[0].memory), config.hosts, config.nodes
+    )
+    racks_of = defaultdict(list)
+    for host in config.hosts.values():
+        racks_of[config.copyset(host.name)].append(host.rack)
+    for machine in new:
+        _, _, smallest = min(
+            (len(racks), racks.count(machine.rack), name) for name, racks in racks_of.items()
+        )
+        racks_of[smallest].append(machine.rack)
+        hosts[machine.name] = replace(hosts[machine.name], copyset=smallest)
+    grown = replace(config, hosts=hosts, nodes=all_nodes)
+    grown.save()
+    credentials.write_read_only(grown)
+    return grown
+
+
+def _lay_out(
+    machines: Machines, size: NodeSize, hosts: dict[str, Host], nodes: dict[str, Node]
+) -> tuple[dict[str, Host], dict[str, Node]]:
+    """The given hosts and nodes, followed by those of `machines`."""
+    hosts, nodes = dict(hosts), dict(nodes)
+    by_port = sorted(hosts.values(), key=lambda host: host.worker_ports[1])
+    next_port = {_port_space(host.address): host.worker_ports[1] + 1 for host in by_port}
     for machine in machines.hosts:
         name, address, data = machine.name, machine.address, machines.data
         if name in hosts:
-            raise InputError("a host is named twice in --host: give each a name of its own")
+            raise InputError(f"the host {name} is named twice: give each a name of its own")
         first = next_port.get(_port_space(address), machines.first_port)
         workers = first + HOST_PORTS + NODE_PORTS * machines.nodes_each
         end = next_port[_port_space(address)] = workers + 4 * machines.nodes_each + 16
         hosts[name] = Host(name, address, first, data / name, (workers, end - 1), machine.rack)
         for index in range(machines.nodes_each):
             node, node_port = f"{name}-{index}", first + HOST_PORTS + NODE_PORTS * index
+            if node in nodes:
+                raise InputError(f"there is a node {node} already: give the host {name} another name")
             nodes[node] = Node(node, name, address, node_port, data / node, size.cores, size.memory)
     return hosts, nodes
 

@@ -1,19 +1,23 @@
 """What every node does for the data on its disk: reconcile it on joining, then keep it up."""
 
 import contextlib
+import itertools
 import logging
 import random
 import threading
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
 
 from kestrel.cluster.catalog import datasets, keys
 from kestrel.cluster.catalog.copies import CopyList, Overtaken
+from kestrel.cluster.catalog.manifest import DurableFile
 from kestrel.cluster.context import Context
 from kestrel.cluster.disk import Disk, State
 from kestrel.cluster.errors import Garbled
 from kestrel.cluster.etcd import Get, Mirror
 from kestrel.cluster.membership import FAILING, assemble_failing
+from kestrel.cluster.repair import rebalance
 from kestrel.cluster.repair.garbage_collection import collect
+from kestrel.cluster.repair.health import files_in
 from kestrel.cluster.repair.holdings import Holding, Holdings
 from kestrel.cluster.repair.orphan_copies import OrphanRepair
 from kestrel.cluster.repair.repair import Absences, Repair
@@ -33,6 +37,8 @@ _one_at_a_time = threading.Lock()
 # Beyond this many nodes, passes grow rarer, so that the load on etcd stays level.
 _NODES_AT_FULL_PACE = 100
 _PASSES_SKIPPED_MAX = 15
+# So few that no repair waits long behind them.
+_MOVES_PER_PASS = 4
 # During a repair, the lists of copies change all the time.
 _LABELS_PAUSE_SECONDS = 0.25
 # While a job or an ingest is writing here. Not zero, since jobs may follow each other for ever.
@@ -135,6 +141,9 @@ class _Maintenance:
         #: Its items are durable files, and the paths of orphans' files.
         self._round: Scrub[Holding | str] = Scrub(context.node.dir, self._disk.oldest_file_age)
         self._stuck = _Backoff()
+        #: The copyset as it last was, and the files that are still to be handed to its lighter nodes.
+        self._copyset: list[Member] = []
+        self._moves: Iterator[tuple[str, DurableFile, Member]] = iter(())
         # On a thread of its own, since a failing disk may take long over each file.
         self._rescue = Rescue(context.etcd)
         keep_running(
@@ -209,6 +218,18 @@ class _Maintenance:
             with contextlib.suppress(Overtaken), _passing_over(f"the repair of {listed}"):
                 repair.tend(listed)
                 self._stuck.note(holding, is_stuck=listed.revision == before)
+        self._rebalance(repair)
+
+    def _rebalance(self, repair: Repair) -> None:
+        """Weighing the nodes reads every manifest, so it is done only when one of the copyset has come or gone."""
+        if (copyset := rebalance.copyset_of(repair)) != self._copyset:
+            files = files_in(
+                *(self._mirrors[key].entries().values() for key in (keys.MANIFESTS, keys.COPIES))
+            )
+            self._copyset, self._moves = copyset, rebalance.moves(repair, files)
+        for folder, file, taker in itertools.islice(self._moves, _MOVES_PER_PASS):
+            with contextlib.suppress(Overtaken):
+                repair.hand_over(CopyList.read(self._context.etcd, folder, file), taker)
 
     def _load(self, prefix: str, load) -> None:
         entries = self._mirrors[prefix].entries()

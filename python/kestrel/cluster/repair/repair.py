@@ -139,20 +139,33 @@ class Repair:
     def send(self, listed: Listed, sources: list[tuple[str, str]], seed: str | None = None) -> bool:
         """Has one more node fetch the file from `sources`, and lists it. False if none of a few, drawn by `seed`, will."""
         holders, takers = self._staying(listed.copies.nodes), self._takers(listed.copies)
-        for target in self.redundancy.shortlist(holders, takers, seed):
-            _native.failpoint("repair.before_copy")
-            try:
-                if not listed.prepare(target):
-                    continue
-                self.client.copy(target.peer, str(listed), listed.checksum, sources)
-            except _native.StoreError as failure:
-                log.warning("cannot copy %s to %s: %s", listed, target.name, failure)
-                continue
-            _native.failpoint("repair.after_copy")
-            log.info("copied %s to %s", listed, target.name)
-            listed.add(target)
-            return True
-        return False
+        return any(
+            self._copy(listed, sources, target) for target in self.redundancy.shortlist(holders, takers, seed)
+        )
+
+    def hand_over(self, listed: CopyList, target: Member) -> None:
+        """Copies the file to `target`, and makes this node's copy the spare one, which `tend` then removes."""
+        is_copied = (
+            self.node in listed.copies.nodes
+            and target in self._takers(listed.copies)
+            and self._copy(listed, [self.members[self.node].peer], target)
+        )
+        if is_copied:
+            listed.put_last(self.node)
+
+    def _copy(self, listed: Listed, sources: list[tuple[str, str]], target: Member) -> bool:
+        _native.failpoint("repair.before_copy")
+        try:
+            if not listed.prepare(target):
+                return False
+            self.client.copy(target.peer, str(listed), listed.checksum, sources)
+        except _native.StoreError as failure:
+            log.warning("cannot copy %s to %s: %s", listed, target.name, failure)
+            return False
+        _native.failpoint("repair.after_copy")
+        log.info("copied %s to %s", listed, target.name)
+        listed.add(target)
+        return True
 
     def _proven_elsewhere(self, listed: CopyList, redundancy: Redundancy) -> bool:
         """Has other listed nodes read their copies through, now."""
