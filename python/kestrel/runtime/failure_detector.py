@@ -37,6 +37,9 @@ _PINGS_PER_SECOND_MAX = 1500
 _SILENCE_SECONDS_LATE = 0.4
 #: But the longer a job has run, the more a mistake throws away, and the less a second matters.
 _SILENCE_SHARE_OF_JOB = 0.015
+#: And the more nodes there are, the longer the worst of their honest delays, since in a shuffle all call each.
+#: Among 400, one was silent for over a second while its worker answered. See journal/first-minute.md.
+_SILENCE_SECONDS_PER_NODE = 0.01
 _SILENCE_SECONDS_LONG_JOB = 4.0
 #: Between jobs, pings only keep the connections open.
 _IDLE_INTERVAL_SECONDS = 2.0
@@ -77,6 +80,13 @@ def _in_doubt(silent: list[Member], members: list[Member]) -> list[Member]:
     return scattered if len(silent) > 1 else []
 
 
+def _usual_silence(job_round: int, job_seconds: float, nodes: int) -> float:
+    """The seconds after which a silent store counts as down, unless a recent mistake has raised them."""
+    least = _SILENCE_SECONDS_LATE if job_round >= 2 else _SILENCE_SECONDS
+    earned = max(_SILENCE_SHARE_OF_JOB * job_seconds, _SILENCE_SECONDS_PER_NODE * nodes)
+    return min(max(least, earned), _SILENCE_SECONDS_LONG_JOB)
+
+
 class FailureDetector:
     """Pings every member's store on threads of its own, and keeps the list of those that answer."""
 
@@ -91,7 +101,8 @@ class FailureDetector:
         self._lock = threading.Lock()
         self._members_changed, self._ping_now = threading.Event(), threading.Event()
         self._closed = False
-        self._usual_silence = _SILENCE_SECONDS
+        #: The round and the age of the running job.
+        self._job = (0, 0.0)
         self._listeners: list[Callable[[], None]] = []
         self._actors: dict[str, ActorHandle] = {}
         #: As (name, incarnation), so that a node that has come back starts with a clean record.
@@ -117,8 +128,7 @@ class FailureDetector:
 
     def adapt_timeout(self, job_round: int, job_seconds: float) -> None:
         """Suits the limit on silence to how far the running job has come."""
-        least = _SILENCE_SECONDS_LATE if job_round >= 2 else _SILENCE_SECONDS
-        self._usual_silence = min(max(least, _SILENCE_SHARE_OF_JOB * job_seconds), _SILENCE_SECONDS_LONG_JOB)
+        self._job = job_round, job_seconds
 
     def ping_now(self) -> None:
         """Pings without waiting for the interval, as when a call to a worker has just failed."""
@@ -133,7 +143,7 @@ class FailureDetector:
             yield
         finally:
             self._listeners.remove(on_change)
-            self._usual_silence = _SILENCE_SECONDS
+            self._job = (0, 0.0)
 
     def close(self) -> None:
         """Ends its threads, and closes its source of members."""
@@ -178,7 +188,7 @@ class FailureDetector:
     def _silence_seconds(self) -> float:
         limit, since = self._raised
         decayed = limit * 0.5 ** ((time.monotonic() - since) / _SILENCE_HALF_LIFE_SECONDS)
-        return max(self._usual_silence, decayed)
+        return max(_usual_silence(*self._job, len(self._live_nodes)), decayed)
 
     def _ping(self, members: list[Member], extra_seconds: float = 0.0) -> set[tuple[str, int]]:
         """Those that did not answer."""
