@@ -255,7 +255,9 @@ def test_true_scores_under_the_cosine_metric_pass(tmp_path):
 
 
 @pytest.mark.parametrize("scoring", ["combined", "lof", "k-distance"])
-def test_scores_are_checked_across_many_files_and_buckets(tmp_path, monkeypatch, scoring):
+@pytest.mark.parametrize("fan_out", [40, 3], ids=["direct", "relayed"])
+def test_scores_are_checked_across_many_files_and_buckets(tmp_path, monkeypatch, scoring, fan_out):
+    monkeypatch.setattr(shuffle, "_FAN_OUT_MAX", fan_out)
     monkeypatch.setattr(shuffle, "_BUCKET_POINTS", 500)
     np.save(tmp_path / "in.npy", np.random.default_rng(8).standard_t(2, (4000, 3)).astype(np.float32))
     paths = [str(tmp_path / "in.npy"), str(tmp_path / "out")]

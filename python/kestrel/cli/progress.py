@@ -108,6 +108,20 @@ class Progress:
             self.note(f"{self._title()} done")
 
 
+class PassProgress(Progress):
+    """The same display for the passes of a verification, which leave no line when they end."""
+
+    def show(self, title: str, done: int, pieces: int) -> None:
+        """Shows that `done` of a pass's pieces have been checked."""
+        self.update(0, done / max(pieces, 1), f"{title} {done}/{pieces}")
+
+    def _title(self) -> str:
+        return f"verify {time.monotonic() - self._round_started:6.1f} s"
+
+    def _end_round(self) -> None:
+        self._clear()
+
+
 def summary(report: dict) -> str:
     """The few lines that end a job, from its `_report.json`."""
     redone = f", {format_count(report['tasks_redone'], 'task')} redone" if report["tasks_redone"] else ""

@@ -80,6 +80,7 @@ def _neighbors(arguments) -> None:
 
 
 def _verify(arguments) -> None:
+    from kestrel.cli.progress import PassProgress
     from kestrel.errors import InputError
     from kestrel.verify.check import Effort
 
@@ -88,25 +89,26 @@ def _verify(arguments) -> None:
     if arguments.top < 0:
         raise InputError(f"--top is {arguments.top}; give 0 or more")
     effort = Effort(arguments.rows, arguments.top, arguments.quick)
-    if len(arguments.what) == 1:
-        verdict = _verify_job(arguments, effort)
-    else:
-        from kestrel.io.lake import copies
-        from kestrel.verify.folders import check_folder, kept_names
-
-        (*paths, result), columns = arguments.what, (arguments.id_column, arguments.vector_column)
-        with (
-            copies.of_result(result) as out,
-            copies.of_inputs(paths, columns, [] if arguments.queries else kept_names(out)) as inputs,
-            copies.of_inputs(arguments.queries or [], columns, kept_names(out)) as queries,
-        ):
-            verdict = check_folder(
-                inputs, out, arguments.k, effort, columns, queries, arguments.trusted_order
-            )
+    with PassProgress() as progress:
+        verify = _verify_job if len(arguments.what) == 1 else _verify_folder
+        verdict = verify(arguments, effort, progress.show)
     _print_verdict(verdict, arguments.quick)
 
 
-def _verify_job(arguments, effort):
+def _verify_folder(arguments, effort, show):
+    from kestrel.io.lake import copies
+    from kestrel.verify.folders import check_folder, kept_names
+
+    (*paths, result), columns = arguments.what, (arguments.id_column, arguments.vector_column)
+    with (
+        copies.of_result(result) as out,
+        copies.of_inputs(paths, columns, [] if arguments.queries else kept_names(out)) as inputs,
+        copies.of_inputs(arguments.queries or [], columns, kept_names(out)) as queries,
+    ):
+        return check_folder(inputs, out, arguments.k, effort, columns, queries, arguments.trusted_order, show)
+
+
+def _verify_job(arguments, effort, show):
     from kestrel.cluster import schema
     from kestrel.cluster.verify import service, stored
     from kestrel.verify.check import Verdict
@@ -114,13 +116,9 @@ def _verify_job(arguments, effort):
     (job,), (config, etcd) = arguments.what, shared.connect(arguments)
     # A reader may not start work on the nodes.
     if arguments.here or config.secrets.read_only:
-        verdict = stored.check_job_here(config, etcd, job, effort)
-    else:
-        answer = service.request(config, etcd, job, dataclasses.asdict(effort))
-        verdict = Verdict(**schema.split(Verdict, answer)[0])
-    if verdict.kept_unchecked and not arguments.quick:
-        stored.check_kept_ids(config, etcd, job)
-    return verdict
+        return stored.check_job_here(config, etcd, job, effort, show)
+    answer = service.request(config, etcd, job, dataclasses.asdict(effort), show)
+    return Verdict(**schema.split(Verdict, answer)[0])
 
 
 def _print_verdict(verdict, quick: bool) -> None:

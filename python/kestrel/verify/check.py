@@ -11,6 +11,7 @@ import numpy as np
 from kestrel.core.parallel import in_parallel
 from kestrel.errors import WrongResultError
 from kestrel.verify import nearest, scans
+from kestrel.verify.progress import TITLES, Show, show_nothing
 from kestrel.verify.scans import Census, Claims, Draw, Piece, Rows, Summary
 from kestrel.verify.shuffle import check_distinct
 
@@ -63,9 +64,15 @@ class Verdict:
         return min(unseen, 1 - (1 - CONFIDENCE) ** (1 / max(self.rows_drawn, 1)))
 
 
-def spread_on_threads(function: Callable, pieces: Sequence[Piece], *arguments) -> Iterable:
+def spread_on_threads(
+    function: Callable, pieces: Sequence[Piece], *arguments, show: Show = show_nothing
+) -> Iterable:
     """Yields `function(piece, *arguments)` for each piece, computed on threads of this process."""
-    return in_parallel(lambda piece: function(piece, *arguments), pieces, scans.THREADS)
+    show(TITLES[function], 0, len(pieces))
+    answers = in_parallel(lambda piece: function(piece, *arguments), pieces, scans.THREADS)
+    for done, answer in enumerate(answers, 1):
+        show(TITLES[function], done, len(pieces))
+        yield answer
 
 
 def check(

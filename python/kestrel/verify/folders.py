@@ -8,6 +8,7 @@ import tempfile
 import threading
 from collections.abc import Iterator, Sequence
 from dataclasses import dataclass
+from functools import partial
 from pathlib import Path
 
 import numpy as np
@@ -25,6 +26,7 @@ from kestrel.verify.brute_force import unit_vectors
 from kestrel.verify.check import Effort, Verdict, check, spread_on_threads
 from kestrel.verify.kept import check_kept
 from kestrel.verify.links import check_links, check_neighbors_exist
+from kestrel.verify.progress import Show, show_nothing
 from kestrel.verify.scans import RESULT_COLUMNS, SCORE_COLUMNS, Claims, Piece, item_type, vectors_of
 from kestrel.verify.shuffle import LocalScratch
 
@@ -183,6 +185,7 @@ def check_folder(
     columns: Sequence[str] = ("id", "vector"),
     queries: Sequence[str | os.PathLike] = (),
     trusted_order: file_order.Trust = "none",
+    show: Show = show_nothing,
 ) -> Verdict:
     """Without `k`, the lists' own length is taken for it, unless `out` has a report.
 
@@ -221,13 +224,13 @@ def check_folder(
     _check_id_types(points + asked, results, bool(report))
     for pieces in (points, asked):
         _refuse_repeated_keys(pieces)
-    rows = asked or points
+    rows, spread = asked or points, partial(spread_on_threads, show=show)
 
     def check_lists(is_rounded: bool) -> Verdict:
         searched, asking = (
             [_Prepared(piece, claims.metric, is_rounded) for piece in pieces] for pieces in (points, asked)
         )
-        return check(searched, results, claims, effort, spread_on_threads, asking)
+        return check(searched, results, claims, effort, spread, asking)
 
     try:
         verdict = check_lists(bool(report) and report.get("precision") != "float64")
@@ -246,9 +249,7 @@ def check_folder(
         check_neighbors_exist(results, points, verdict.k)
     elif not effort.quick:
         with tempfile.TemporaryDirectory(prefix="kestrel-") as folder:
-            check_links(
-                results, verdict.k, verdict.scoring, claims.metric, spread_on_threads, LocalScratch(folder)
-            )
+            check_links(results, verdict.k, verdict.scoring, claims.metric, spread, LocalScratch(folder))
     return dataclasses.replace(verdict, kept=tuple(names))
 
 

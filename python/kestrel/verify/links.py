@@ -18,6 +18,7 @@ from kestrel.core.parallel import in_parallel
 from kestrel.errors import WrongResultError
 from kestrel.verify import shuffle
 from kestrel.verify.check import Spread
+from kestrel.verify.progress import titled
 from kestrel.verify.scans import REASONS, THREADS, Piece, Rows, result_rows
 from kestrel.verify.shuffle import ELSEWHERE
 
@@ -82,13 +83,16 @@ class _Job(NamedTuple):
     #: Distances go as this power of a length.
     power: int
     points: int
-    buckets: int
+    digit: shuffle.Digit
 
     def rows(self, share: _Share) -> Iterator[Rows]:
         return (rows for piece in share.pieces for rows in result_rows(piece, self.k, bool(self.scoring)))
 
     def offer(self, share: _Share, name: str, ids: np.ndarray, values: np.ndarray) -> list:
-        return shuffle.offer(share.scratch, f"{name}-{share.number}", ids, values, self.buckets)
+        return shuffle.offer(share.scratch, f"{name}-{share.number}", ids, values, self.digit)
+
+    def receive(self, share: _Share, ids: np.ndarray) -> np.ndarray:
+        return shuffle.receive(share.scratch, ids, share.replies, self.digit)
 
 
 class _Fault(NamedTuple):
@@ -125,23 +129,27 @@ def check_links(
 
     `memory` is about what a step may take for one share or bucket, if no piece has more than `rows_that_fit`."""
     points = sum(piece.rows for piece in results)
-    job = _Job(k, scoring, 2 if metric == "cosine" else 1, points, shuffle.bucket_count(points, memory))
+    job = _Job(k, scoring, 2 if metric == "cosine" else 1, points, shuffle.Digit.first(points, memory))
     rows_max = min(_SHARE_ROWS, points // THREADS + 1, rows_that_fit(memory, k))
     shares = _deal([piece for piece in results if piece.rows], rows_max, scratch)
 
     def run(step: Callable[..., _Step], *arguments) -> np.ndarray:
         """Runs a step on every share, joins what it offers, and returns the sum of its histograms."""
-        steps = sorted(spread(step, shares, job, *arguments), key=lambda step: step.number)
+        steps, histograms = [], 0
+        for done in spread(step, shares, job, *arguments):
+            histograms = histograms + done.histograms
+            steps.append(
+                done._replace(histograms=0)
+            )  # Those of a thousand shares would fill half a gigabyte.
         if faults := [fault for done in steps for fault in done.faults]:
             raise WrongResultError(min(faults).message)
-        buckets = [
-            shuffle.Bucket(f"reply{step.__name__}-{number}", scratch, offers, step is _offer_k_distances)
-            for number, offers in enumerate(zip(*(step.offers for step in steps), strict=True))
-        ]
-        replies = dict(spread(shuffle.join, buckets))
-        for at, done in enumerate(steps):
-            shares[at] = replace(shares[at], replies=[replies[b.name][at] for b in buckets], **done.handles)
-        return sum(step.histograms for step in steps)
+        replies = offers = [done.offers for done in steps]
+        if any(offers):
+            name, are_rows = f"reply{step.__name__}", step is _offer_k_distances
+            replies = shuffle.exchange(scratch, name, [offers], job.digit, spread, are_rows)
+        for done, own in zip(steps, replies, strict=True):
+            shares[done.number] = replace(shares[done.number], replies=own, **done.handles)
+        return histograms
 
     run(_measure, run(_offer_k_distances))
     if k and scoring == "combined":
@@ -163,10 +171,16 @@ def _deal(pieces: Sequence[Piece], rows_max: int, scratch: shuffle.Scratch) -> l
         if groups[-1] and piece.rows + sum(other.rows for other in groups[-1]) > rows_max:
             groups.append([])
         groups[-1].append(piece)
-    groups = [(group, nodes) for nodes, groups in by_holder.items() for group in groups]
-    return [_Share(number, group, nodes, scratch) for number, (group, nodes) in enumerate(groups)]
+    shares = []
+    for writer, groups in by_holder.items():
+        for group in groups:
+            copies = group[0].nodes[1:] if writer else ()
+            others = [node for node in copies if all(node in piece.nodes for piece in group)]
+            shares.append(_Share(len(shares), group, [*writer, *others], scratch))
+    return shares
 
 
+@titled("listing the neighbours")
 def _offer_k_distances(share: _Share, job: _Job) -> _Step:
     own, k_distances, named = [], [], []
     for rows in job.rows(share):
@@ -182,10 +196,11 @@ def _offer_k_distances(share: _Share, job: _Job) -> _Step:
     return _Step(share.number, handles, job.offer(share, "k-distances", ids, values), _histogram(k_distances))
 
 
+@titled("checking that each neighbour exists")
 def _measure(share: _Share, job: _Job, counts: np.ndarray) -> _Step:
     """Checks that every neighbour has a row. Then offers what the lists say that other shares' scores need."""
     ids = share.known_ids()
-    k_distances = shuffle.receive(share.scratch, ids, share.replies)
+    k_distances = job.receive(share, ids)
     if (k_distances == ELSEWHERE).any():
         for rows in job.rows(share):
             _locate(rows, ids[k_distances != ELSEWHERE])
@@ -203,13 +218,15 @@ def _measure(share: _Share, job: _Job, counts: np.ndarray) -> _Step:
     return _Step(share.number, {}, faults=faults)
 
 
-def _drop_vouched(share: _Share, _: _Job) -> _Step:
+@titled("ranking the measures")
+def _drop_vouched(share: _Share, job: _Job) -> _Step:
     far, local = shuffle.load(share.scratch, share.measures)
-    local[shuffle.receive(share.scratch, share.known_ids(), share.replies) > 0] = 0
+    local[job.receive(share, share.known_ids()) > 0] = 0
     handles = {"measures": shuffle.save(share.scratch, f"final-{share.number}", far, local)}
     return _Step(share.number, handles, histograms=np.array([_histogram(far), _histogram(local)]))
 
 
+@titled("comparing the scores")
 def _compare_combined(share: _Share, job: _Job, counts: np.ndarray) -> _Step:
     ids, (far, local) = share.known_ids(), shuffle.load(share.scratch, share.measures)
     faults = []
@@ -221,10 +238,11 @@ def _compare_combined(share: _Share, job: _Job, counts: np.ndarray) -> _Step:
     return _Step(share.number, {}, faults=faults)
 
 
+@titled("comparing the scores")
 def _compare_lof(share: _Share, job: _Job) -> _Step:
     """A score is the mean ratio of a point's mean reachability distance to those of its neighbours."""
     ids = share.known_ids()
-    reaches = shuffle.receive(share.scratch, ids, share.replies).astype(np.float64) + _DISTANCE_FLOOR
+    reaches = job.receive(share, ids).astype(np.float64) + _DISTANCE_FLOOR
     faults = []
     for rows in job.rows(share):
         places = _locate(rows, ids)

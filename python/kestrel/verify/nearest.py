@@ -10,7 +10,9 @@ _TILE_PAIRS = 1 << 19
 # Bounds the coordinates that are gathered for exact distances.
 _VALUES_AT_ONCE = 1 << 21
 # Squares of coordinates up to this add up without overflow, in any dimension.
-_COORDINATE_MAX = 1e150
+_COORDINATE_MAX = {np.float32: 1e17, np.float64: 1e150}
+# Far more than a sum of products can lose by underflow, in any dimension.
+_UNDERFLOW_MAX = {np.float32: 1e-30, np.float64: 1e-300}
 
 
 class Queries(NamedTuple):
@@ -80,27 +82,48 @@ def scan(queries: Queries, ids: np.ndarray, vectors: np.ndarray, k: int) -> Pair
     return best
 
 
-def _within_claims(queries: Queries, vectors: np.ndarray) -> Iterator[tuple[np.ndarray, np.ndarray]]:
-    """Every pair of a query and a point within its claimed distance, and a few more, some at a time."""
-    # |q|² - 2 q·x + |x|² is within (dim + 3) · 2⁻⁵² · (|q|² + |x|²) of the true squared distance, and
-    # the defined one is as near again. What underflows is far less than the square of the least radius.
+class _Sieve(NamedTuple):
+    """If a point lies within a query's claimed distance, its row times the query's row is at most the query's limit."""
+
+    points: np.ndarray
+    queries: np.ndarray
+    limits: np.ndarray
+
+
+def _sieve(queries: Queries, vectors: np.ndarray, precision: type[np.floating]) -> _Sieve:
+    # With ε the precision's epsilon, |q|² - 2 q·x + |x|² is within (dim + 3) · ε · (|q|² + |x|²) of the true squared
+    # distance, and the defined one is at least as near. Rounding the coordinates adds at most 3 ε · (|q|² + |x|²).
     # Clipping averts overflow, and moves no points apart.
-    shrink = 1 - (vectors.shape[1] + 8) * 2.0**-49
+    shrink = 1 - 8 * (vectors.shape[1] + 8) * float(np.finfo(precision).eps)
     with np.errstate(over="ignore"):
         radius = np.nextafter(queries.last_distance, np.float32(np.inf)).astype(np.float64)
-    q, x = (
-        each.astype(np.float64).clip(-_COORDINATE_MAX, _COORDINATE_MAX) for each in (queries.vectors, vectors)
+    bound = _COORDINATE_MAX[precision]
+    q, x = (each.astype(np.float64).clip(-bound, bound) for each in (queries.vectors, vectors))
+    reach = (2 * radius if queries.metric == "cosine" else radius**2) + _UNDERFLOW_MAX[precision]
+    return _Sieve(
+        np.column_stack([x, shrink * np.einsum("ij,ij->i", x, x)]).astype(precision, copy=False),
+        np.column_stack([-2 * q, np.ones(len(q))]).astype(precision, copy=False),
+        reach - shrink * np.einsum("ij,ij->i", q, q),
     )
-    limit = (2 * radius if queries.metric == "cosine" else radius**2) - shrink * (q**2).sum(axis=1)
-    columns = np.column_stack([-2 * q, np.ones(len(q))]).T.copy()
-    rows = np.column_stack([x, shrink * (x**2).sum(axis=1)])
 
-    step, found, count = max(1, _TILE_PAIRS // len(q)), [], 0
-    for start in range(0, len(x), step):
-        found.append(np.flatnonzero(rows[start : start + step] @ columns <= limit) + start * len(q))
-        count += len(found[-1])
-        if count * q.shape[1] >= _VALUES_AT_ONCE or start + step >= len(x):
-            pairs = np.concatenate(found)
-            for part in np.array_split(pairs, count * q.shape[1] // _VALUES_AT_ONCE + 1):
-                yield np.divmod(part, len(q))[::-1]
+
+def _within_claims(queries: Queries, vectors: np.ndarray) -> Iterator[tuple[np.ndarray, np.ndarray]]:
+    """Every pair of a query and a point within its claimed distance, and a few more, some at a time.
+
+    Each tile of points meets every query in float32, which is twice as fast. The few queries that come near any of
+    its points meet it again in float64, which can tell the points of a tight cluster apart.
+    """
+    coarse, fine = (_sieve(queries, vectors, precision) for precision in (np.float32, np.float64))
+    columns, dim = coarse.queries.T.copy(), vectors.shape[1]
+    step, found, count = max(1, _TILE_PAIRS // len(queries.ids)), [], 0
+    for start in range(0, len(vectors), step):
+        tile = slice(start, start + step)
+        near = np.flatnonzero((coarse.points[tile] @ columns).min(axis=0) <= coarse.limits)
+        within = np.flatnonzero(fine.points[tile] @ fine.queries[near].T <= fine.limits[near])
+        point, place = np.divmod(within, max(len(near), 1))
+        found.append(np.array([near[place], start + point]))
+        count += len(within)
+        if count * dim >= _VALUES_AT_ONCE or tile.stop >= len(vectors):
+            for part in np.array_split(np.hstack(found), count * dim // _VALUES_AT_ONCE + 1, axis=1):
+                yield part[0], part[1]
             found, count = [], 0

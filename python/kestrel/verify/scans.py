@@ -13,6 +13,7 @@ import xxhash
 from kestrel.core.options import SCORINGS
 from kestrel.errors import WrongResultError
 from kestrel.verify import nearest
+from kestrel.verify.progress import titled
 
 RESULT_COLUMNS = ["id", "neighbors", "distances"]
 SCORE_COLUMNS = ["score", "reason"]
@@ -233,6 +234,7 @@ def _check_types(batch: pa.RecordBatch, has_scores: bool) -> None:
         raise WrongResultError(f"id {least} is not in the input")
 
 
+@titled("checking the form of each row")
 def summarize_result(piece: Piece, claims: Claims, draw: Draw) -> Summary:
     """Checks the form of every row, hashes it, and chooses the rows to compare."""
     summaries = []
@@ -248,12 +250,14 @@ def summarize_result(piece: Piece, claims: Claims, draw: Draw) -> Summary:
     return Summary.join(summaries, draw)
 
 
+@titled("reading the top outliers' lists")
 def pick_rows(piece: Piece, claims: Claims, wanted: np.ndarray) -> Rows:
     """The rows of the ids in `wanted`."""
     batches = result_rows(piece, claims.k, bool(claims.scoring))
     return Rows.join([rows.take(_is_in(rows.ids, wanted)) for rows in batches])
 
 
+@titled("reading the input's ids")
 def summarize_input(piece: Piece, wanted: np.ndarray, draw: Draw) -> tuple[Census, np.ndarray, np.ndarray]:
     """The ids' census, and the ids and vectors of the points in `wanted`."""
     censuses, ids_found, vectors_found = [], [], []
@@ -265,6 +269,14 @@ def summarize_input(piece: Piece, wanted: np.ndarray, draw: Draw) -> tuple[Censu
     return Census.join(censuses), np.concatenate(ids_found), np.concatenate(vectors_found)
 
 
+@titled("comparing the kept columns' ids")
+def count_ids(piece: Piece, draw: Draw) -> Census:
+    """The census of a piece's first column."""
+    nothing = Census.of(np.zeros(0, np.uint64), draw)
+    return Census.join([nothing, *(Census.of(_ids(batch), draw) for batch in piece.batches())])
+
+
+@titled("brute force")
 def search_input(piece: Piece, queries: nearest.Queries, k: int) -> nearest.Pairs:
     """Each query's `k` nearest among the points of one piece, by brute force."""
     return nearest.nearest([nearest.scan(queries, *points, k) for points in _points(piece)], k)

@@ -2,24 +2,32 @@
 
 Each worker *offers* a value for every id that it knows, and gets back the greatest that any worker offered for that
 id. The offers meet in buckets, by a hash of the id. All arrays between the steps lie in a `Scratch`.
+
+If each worker wrote to each bucket, the files would grow as the square of the machines. So where there are many
+buckets, offers reach them through *relays*, one digit of the bucket's number at a time, as in a radix sort.
 """
 
+import itertools
 import os
 import struct
-from collections.abc import Sequence
+from collections.abc import Callable, Iterable, Sequence
 from dataclasses import dataclass, replace
 from pathlib import Path
-from typing import Protocol, Self
+from typing import NamedTuple, Protocol, Self
 
 import numpy as np
 
 from kestrel.core.parallel import in_parallel
 from kestrel.errors import WrongResultError
+from kestrel.verify.progress import titled
 from kestrel.verify.scans import mix
 
-#: A bucket is joined in memory, which takes about `_POINT_BYTES` for each of its points.
-_BUCKET_POINTS = 1 << 23
+#: A bucket is joined in memory, which takes about `_POINT_BYTES` for each of its points. It has no more than one
+#: node holds of a large job, so that every node gets one.
+_BUCKET_POINTS = 1 << 21
 _POINT_BYTES = 100
+#: The most files that one worker or relay offers. Up to this many buckets need no relays, and its square need one level.
+_FAN_OUT_MAX = 40
 #: What a worker offers for an id of which it knows nothing. Every real value is greater.
 ELSEWHERE = -1
 #: Before each array in a file, its type and its length. `np.load` is not safe for threads in Python 3.11.
@@ -86,41 +94,95 @@ def load(scratch: Scratch, handle: object, *, is_last_use: bool = True) -> list[
     return arrays
 
 
-def bucket_count(points: int, memory: int) -> int:
-    """How many buckets a join of so many points has, if each may take `memory` bytes."""
-    return -(-points // min(_BUCKET_POINTS, memory // _POINT_BYTES))
+class Digit(NamedTuple):
+    """One digit of the buckets' numbers, by which a step divides its ids. `base ** (place + 1)` buckets lie beyond it."""
+
+    base: int
+    #: How many levels of relays come before the buckets.
+    place: int
+
+    @staticmethod
+    def first(points: int, memory: int) -> "Digit":
+        """The workers' digit in a join of so many points, if each bucket may take `memory` bytes."""
+        buckets = -(-points // min(_BUCKET_POINTS, memory // _POINT_BYTES))
+        digits = next(count for count in itertools.count(1) if _FAN_OUT_MAX**count >= buckets)
+        return Digit(next(base for base in itertools.count(1) if base**digits >= buckets), digits - 1)
+
+    def divide(self, ids: np.ndarray) -> list[np.ndarray]:
+        """For each value of the digit, the places of the ids that have it."""
+        values = (mix(ids) // np.uint64(self.base**self.place) % np.uint64(self.base)).astype(np.uint8)
+        ends = np.bincount(values, minlength=self.base).cumsum()
+        return np.split(np.argsort(values, kind="stable"), ends[:-1])
 
 
-def _by_bucket(ids: np.ndarray, buckets: int) -> list[np.ndarray]:
-    """For each bucket, the places of its ids."""
-    numbers = (mix(ids) % np.uint64(buckets)).astype(np.uint16)
-    return np.split(np.argsort(numbers, kind="stable"), np.bincount(numbers, minlength=buckets).cumsum()[:-1])
+def offer(scratch: Scratch, name: str, ids: np.ndarray, values: np.ndarray, digit: Digit) -> list:
+    """One worker's first step. Returns the handle of its offer for each value of the digit."""
+    shares = enumerate(digit.divide(ids))
+    return [save(scratch, f"{name}-{number}", ids[places], values[places]) for number, places in shares]
 
 
-def offer(scratch: Scratch, name: str, ids: np.ndarray, values: np.ndarray, buckets: int) -> list:
-    """One worker's first step. Returns the handle of its offer to each bucket."""
-    shares = enumerate(_by_bucket(ids, buckets))
-    return [save(scratch, f"{name}-{bucket}", ids[places], values[places]) for bucket, places in shares]
-
-
-def receive(scratch: Scratch, ids: np.ndarray, replies: Sequence) -> np.ndarray:
-    """Its last step: the greatest value for each of the same `ids`, given its reply from each bucket."""
+def receive(scratch: Scratch, ids: np.ndarray, replies: Sequence, digit: Digit) -> np.ndarray:
+    """Its last step: the greatest value for each of the same `ids`, given the reply to each of its offers."""
     values = np.empty(len(ids), np.float32)
     answers = in_parallel(lambda handle: load(scratch, handle)[0], replies)
-    for places, answer in zip(_by_bucket(ids, len(replies)), answers, strict=True):
+    for places, answer in zip(digit.divide(ids), answers, strict=True):
         values[places] = answer
     return values
 
 
+def exchange(
+    scratch: Scratch,
+    name: str,
+    groups: Sequence[Sequence[Sequence[object]]],
+    digit: Digit,
+    spread: Callable[..., Iterable],
+    are_rows: bool,
+) -> list[list[object]]:
+    """The steps between. Takes what `offer` returned to each sender, and returns what each needs to `receive`.
+
+    The senders of one group may know the same ids, and so the workers are one group. `are_rows` says that only the
+    row of an id offers a real value for it, so that two such offers show a repeated id.
+    """
+    # What a group offers under one value of the digit would fill this many buckets, so as many relays share it.
+    width = digit.base**digit.place
+    takers = list(itertools.product(range(len(groups)), range(digit.base), range(width)))
+    buckets = [
+        Bucket(
+            f"{name}-{digit.place}-{number}",
+            scratch,
+            [offers[value] for offers in groups[group][part::width]],
+        )
+        for number, (group, value, part) in enumerate(takers)
+    ]
+    if digit.place:
+        following = Digit(digit.base, digit.place - 1)
+        passed, offers = zip(*spread(_pass_on, buckets, following), strict=True)
+        relays = [offers[start : start + width] for start in range(0, len(offers), width)]
+        answered = zip(
+            buckets, passed, exchange(scratch, name, relays, following, spread, are_rows), strict=True
+        )
+        buckets = [replace(bucket, passed=ids, files=files) for bucket, ids, files in answered]
+        answers = spread(_pass_back, buckets, following)
+    else:
+        answers = spread(_join, buckets, are_rows)
+    replies = dict(zip(takers, answers, strict=True))
+    return [
+        [replies[group, value, sender % width][sender // width] for value in range(digit.base)]
+        for group, senders in enumerate(groups)
+        for sender in range(len(senders))
+    ]
+
+
 @dataclass(frozen=True)
 class Bucket:
-    """Every worker's offer to one bucket. It can be spread as a piece of a result can."""
+    """A bucket or a relay. It can be spread as a piece of a result can."""
 
     name: str
     scratch: Scratch
-    offers: Sequence
-    #: Whether only the row of an id offers a real value for it, so that two such offers show a repeated id.
-    are_rows: bool
+    #: The offers to it; or for a relay on the way back, the replies to its own.
+    files: Sequence
+    #: The handle of the ids that a relay has passed on, and of where each sender's end.
+    passed: object = None
     rows = _BUCKET_POINTS
     nodes = ()
 
@@ -128,20 +190,43 @@ class Bucket:
         """The same bucket, as read from the process that has `access`."""
         return replace(self, scratch=self.scratch.at(access))
 
+    def gather(self) -> tuple[np.ndarray, np.ndarray, np.ndarray]:
+        """The ids and the values of all its offers, of which a relay may have none, and where each offer ends."""
+        nothing = np.zeros(0, np.uint64), np.zeros(0, np.float32)
+        offers = in_parallel(lambda handle: load(self.scratch, handle), self.files)
+        ids, values = zip(nothing, *offers, strict=True)
+        return np.concatenate(ids), np.concatenate(values), np.cumsum([len(some) for some in ids])
 
-def join(bucket: Bucket) -> tuple[str, list]:
-    """The step between. Returns the bucket's name, and the handle of its reply to each offer."""
-    ids, values = zip(*in_parallel(lambda handle: load(bucket.scratch, handle), bucket.offers), strict=True)
-    ends, ids, values = np.cumsum([len(some) for some in ids]), np.concatenate(ids), np.concatenate(values)
+    def reply(self, values: np.ndarray, ends: np.ndarray) -> list[object]:
+        """Cuts `values` as the offers were cut, and returns the handle of each part."""
+        parts = enumerate(itertools.pairwise(ends))
+        return [save(self.scratch, f"{self.name}-{at}", values[start:end]) for at, (start, end) in parts]
+
+
+@titled("passing ids on")
+def _pass_on(relay: Bucket, digit: Digit) -> tuple[object, list[object]]:
+    ids, values, ends = relay.gather()
+    passed = save(relay.scratch, f"{relay.name}-ids", ids, ends)
+    return passed, offer(relay.scratch, f"{relay.name}-on", ids, values, digit)
+
+
+@titled("passing replies back")
+def _pass_back(relay: Bucket, digit: Digit) -> list[object]:
+    ids, ends = load(relay.scratch, relay.passed)
+    return relay.reply(receive(relay.scratch, ids, relay.files, digit), ends)
+
+
+@titled("joining rows by id")
+def _join(bucket: Bucket, are_rows: bool) -> list[object]:
+    ids, values, ends = bucket.gather()
     if len(ids):
         order = np.argsort(ids)
         ids = ids[order]
-        if bucket.are_rows:
+        if are_rows:
             check_distinct(ids[values[order] != ELSEWHERE])
         starts = np.flatnonzero(np.r_[True, ids[1:] != ids[:-1]])
         values[order] = np.maximum.reduceat(values[order], starts).repeat(np.diff(starts, append=len(ids)))
-    replies = enumerate(np.split(values, ends[:-1]))
-    return bucket.name, [save(bucket.scratch, f"{bucket.name}-{number}", reply) for number, reply in replies]
+    return bucket.reply(values, ends)
 
 
 def check_distinct(ids: np.ndarray) -> None:

@@ -6,8 +6,10 @@ import signal
 
 import kestrel
 import numpy as np
+import pyarrow as pa
 from kestrel import errors
-from kestrel.cluster.catalog import keys
+from kestrel.cluster.catalog import catalog, keys
+from kestrel.cluster.catalog.manifest import Manifest, is_shard
 from kestrel.cluster.etcd import Session
 from kestrel.cluster.verify.service import REQUESTS, VERIFIER
 from kestrel.core.system import Process
@@ -47,6 +49,17 @@ def test_verify_tries_another_worker_before_it_gives_up_on_a_share_that_is_not_y
     rig.arm("verify.before_read")
     assert "every score" in rig.kestrel("verify", "nightly").stdout
     rig.caught("verify.before_read").unlink()
+
+
+def test_verify_says_how_far_it_has_come(start_rig):
+    rig = with_a_result(start_rig(2, stall_seconds=1000, **NO_MAINTENANCE))
+    armed = rig.arm("verify.before_read", "always hold")
+    with rig.cluster.popen("verify", "nightly") as verify:
+        try:
+            assert any("joining rows by id 0/1" in line for line in itertools.islice(verify.stderr, 12))
+        finally:
+            armed.unlink()
+        assert "every score" in verify.communicate()[0]
 
 
 def test_reads_that_are_slow_but_end_are_not_taken_for_stuck(start_rig):
@@ -131,3 +144,20 @@ def test_verify_keeps_to_the_memory_of_small_nodes(start_cluster):
     workers = {node["worker_pid"] for node in cluster.status()["nodes"]}
     assert "every score" in cluster.kestrel("verify", "nightly", "--rows=10", "--top=10").stdout
     assert {node["worker_pid"] for node in cluster.status()["nodes"]} == workers
+
+
+def test_rows_without_kept_values_are_caught_on_the_nodes_and_here(start_rig):
+    rig = start_rig(2, **NO_MAINTENANCE)
+    for first in (0, 50):
+        ids = np.arange(first, first + 50)
+        table = pa.table({"id": ids, "vector": list(ids[:, None].astype(np.float32)), "amount": ids})
+        rig.client.ingest("cards", table, keep=["amount"])
+    rig.client.run("cards", "nightly", 4)
+    rig.kestrel("verify", "nightly")
+
+    key = keys.manifest(catalog.committed(rig.etcd, "nightly")[1]["batch_folders"][0])
+    whole = Manifest.decode(rig.etcd.get(key).value)
+    rig.etcd.put(key, Manifest(whole.owner, list(filter(is_shard, whole.files))).encode())
+    for where in ([], ["--here"]):
+        wrong = rig.kestrel("verify", "nightly", *where, check=False)
+        assert wrong.returncode == errors.WrongResultError.exit_code and "kept columns" in wrong.stderr

@@ -9,8 +9,9 @@ from __future__ import annotations
 import contextlib
 import dataclasses
 import logging
+import threading
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from functools import partial
 
 from kestrel import errors
@@ -20,12 +21,16 @@ from kestrel.cluster.config import Config
 from kestrel.cluster.context import Context
 from kestrel.cluster.etcd import Entry, Etcd, Mirror, Modified, Put, Session, campaign
 from kestrel.errors import KestrelError, UnavailableError
+from kestrel.verify.progress import Show
 
 log = logging.getLogger(__name__)
 
 #: The elected verifier, and the requests to it. The keys keep the names that earlier releases use.
 VERIFIER = "auditor"
 REQUESTS = "audits/"
+#: How far each request has come, under its lease, and how often the verifier writes that.
+_PROGRESS = "audit-progress/"
+_PROGRESS_SECONDS = 1.0
 _REQUEST_LEASE_SECONDS = 20
 #: How many verifiers may begin one request, and how often each may begin its join.
 _VERIFIERS_MAX = 4
@@ -36,7 +41,7 @@ _MEMORY_SHARE = 0.25
 _PURPOSE = "verify"
 
 
-def request(config: Config, etcd: Etcd, job: str, effort: dict) -> dict:
+def request(config: Config, etcd: Etcd, job: str, effort: dict, show: Show) -> dict:
     """The fields of the job's `Verdict`, given those of an `Effort`. Raises what the check raised."""
     catalog.committed(etcd, job)
     with Session(etcd, _REQUEST_LEASE_SECONDS) as session:
@@ -47,7 +52,9 @@ def request(config: Config, etcd: Etcd, job: str, effort: dict) -> dict:
                 attended = time.monotonic()
             elif time.monotonic() - attended > config.settings.stall_seconds:
                 raise UnavailableError("no worker is up to verify the job; try again, or use --here")
-            etcd.wait(key, entry.modified, 2.0)
+            if progress := etcd.get(f"{_PROGRESS}{session.id:x}", fast=True):
+                show(*progress.value)
+            etcd.wait(key, entry.modified, _PROGRESS_SECONDS)
     if entry is None:
         raise UnavailableError("etcd dropped the request to verify; try again")
     if "error" in entry.value:
@@ -101,17 +108,42 @@ def _failure(error: KestrelError) -> dict:
     return {"error": known.__name__, "message": str(error)}
 
 
+@contextlib.contextmanager
+def _publishing(etcd: Etcd, lease: int) -> Iterator[Show]:
+    """Gives a `Show` that reaches the client. It writes on a thread of its own, so that no pass waits for etcd."""
+    latest: list[object] = []
+    ended = threading.Event()
+
+    def show(title: str, done: int, pieces: int) -> None:
+        latest[:] = title, done, pieces
+
+    def publish() -> None:
+        while not ended.wait(_PROGRESS_SECONDS):
+            if latest:
+                with contextlib.suppress(KestrelError):
+                    etcd.put(f"{_PROGRESS}{lease:x}", latest[:], lease)
+
+    threading.Thread(target=publish, name="verifier's progress", daemon=True).start()
+    try:
+        yield show
+    finally:
+        ended.set()
+
+
 def _answer(context: Context, entry: Entry, is_wanted: Callable[[], bool]) -> dict:
     from kestrel.cluster.verify.spread import OnWorkers
-    from kestrel.cluster.verify.stored import check_job
+    from kestrel.cluster.verify.stored import check_job, check_kept_ids
     from kestrel.verify.check import Effort
 
-    job, spread = entry.value["job"], OnWorkers(context, is_wanted)
+    job = entry.value["job"]
     try:
         effort = Effort(**schema.split(Effort, entry.value)[0])
-        verdict = check_job(context.etcd, job, effort, spread)
-        if not effort.quick:
-            _check_links(context, job, verdict, spread)
+        with _publishing(context.etcd, entry.lease) as show:
+            spread = OnWorkers(context, is_wanted, show)
+            verdict = check_job(context.etcd, job, effort, spread)
+            if not effort.quick:
+                _check_links(context, job, verdict, spread)
+                check_kept_ids(context.etcd, job, spread)
     except KestrelError as error:
         return _failure(error)
     except Exception as error:

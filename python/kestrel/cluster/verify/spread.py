@@ -1,14 +1,16 @@
 """Runs the passes of one verification on the nodes' workers, and goes round those that are dead, failing or stuck.
 
-How long a share should take is not known beforehand. So one that is late is never failed: it is also given to idle
-workers, and the first answer counts.
+How long a share should take is not known beforehand. So a worker gets a small one, and another when that is done.
+One that is late is never failed: it is also given to idle workers, and the first answer counts.
 """
 
 from __future__ import annotations
 
 import contextlib
+import math
+import pickle
 import time
-from collections import Counter, defaultdict
+from collections import Counter
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from dataclasses import dataclass, field
 
@@ -16,10 +18,20 @@ import ray
 
 from kestrel.cluster.actors import Workers
 from kestrel.cluster.context import Context
-from kestrel.cluster.verify.stored import ScratchLost, scan_on_node
+from kestrel.cluster.verify.dealing import deal
+from kestrel.cluster.verify.stored import ScratchLost, scan_on_node, unpacked
 from kestrel.errors import DataLostError, NotFoundError, UnavailableError, WrongResultError
 from kestrel.runtime.member import Member
+from kestrel.verify.progress import TITLES, Show
 
+#: A worker's even part of a pass is cut into about this many shares. More would end it more evenly, for more calls.
+_SHARES_PER_WORKER = 3
+#: The calls that end within this time are taken in together, since each look goes over all calls and pieces.
+_LOOK_SECONDS = 0.2
+#: But this share of the calls need not wait that long.
+_LOOK_SHARE = 0.1
+#: Ray copies an argument of more than this many bytes into its object store, once for each call that has it.
+_INLINE_BYTES_MAX = 100_000
 #: A share is late after this long, or after twice as long as any other of its pass has taken.
 _LATE_SECONDS = 10
 #: How often the work on one piece may fail.
@@ -45,23 +57,29 @@ class _Pass:
 
     function: Callable
     pieces: Sequence
-    arguments: tuple
+    arguments: tuple | ray.ObjectRef
     late_seconds: float = _LATE_SECONDS
     calls: dict[ray.ObjectRef, _Call] = field(default_factory=dict)
-    answers: dict[int, object] = field(default_factory=dict)
+    answers: dict[int, bytes] = field(default_factory=dict)
     failures: Counter[int] = field(default_factory=Counter)
 
-    def wanting(self) -> list[int]:
-        """The pieces that have no answer, and no call that is still in time."""
-        timely = [call for call in self.calls.values() if time.monotonic() - call.since < self.late_seconds]
-        covered = {place for call in timely for place in call.places} | self.answers.keys()
-        return [place for place in range(len(self.pieces)) if place not in covered]
+    def younger_than(self, seconds: float) -> list[_Call]:
+        """The calls that began less than `seconds` ago."""
+        return [call for call in self.calls.values() if time.monotonic() - call.since < seconds]
+
+    def without_call(self, seconds: float = math.inf) -> dict[int, object]:
+        """By place, the pieces that have no answer, and no call that is younger than `seconds`."""
+        covered = {
+            place for call in self.younger_than(seconds) for place in call.places
+        } | self.answers.keys()
+        return {place: piece for place, piece in enumerate(self.pieces) if place not in covered}
 
 
 class OnWorkers:
     """A `Spread` that gives each worker the files on its own disk, as long as that worker is well."""
 
-    def __init__(self, context: Context, is_wanted: Callable[[], bool]):
+    def __init__(self, context: Context, is_wanted: Callable[[], bool], show: Show):
+        self._show = show
         self._context, self._is_wanted, self._workers = context, is_wanted, Workers(context.membership)
         #: How many errors each host has had a part in.
         self._strikes: Counter[str] = Counter()
@@ -74,7 +92,8 @@ class OnWorkers:
 
     def __call__(self, function: Callable, pieces: Sequence, *arguments) -> Iterator:
         """Yields `function(piece, *arguments)` for each piece in turn, or raises what that found wrong."""
-        work = _Pass(function, pieces, arguments)
+        is_large = len(pickle.dumps(arguments)) > _INLINE_BYTES_MAX
+        work = _Pass(function, pieces, ray.put(arguments) if is_large else arguments)
         try:
             self._run(work)
         finally:
@@ -82,7 +101,7 @@ class OnWorkers:
                 self._overdue[call.member.worker] = reply
                 ray.cancel(reply)  # In case it still waits behind a call that is stuck.
         for place in range(len(pieces)):
-            if isinstance(answer := work.answers.pop(place), WrongResultError):
+            if isinstance(answer := unpacked(work.answers.pop(place)), WrongResultError):
                 raise answer
             yield answer
 
@@ -91,6 +110,7 @@ class OnWorkers:
         while len(work.answers) < len(work.pieces):
             if not self._is_wanted():
                 raise UnavailableError("the client has gone")
+            self._show(TITLES[work.function], len(work.answers), len(work.pieces))
             self._deal(work)
             if self._collect(work):
                 moved_at, has_hurried = time.monotonic(), False
@@ -105,18 +125,16 @@ class OnWorkers:
                 moved_at = time.monotonic()
 
     def _deal(self, work: _Pass) -> None:
-        """Gives the pieces that want a call to idle workers, their holders if possible."""
-        if not (places := work.wanting()) or not (idle := self._idle(work)):
+        """Gives a share to each idle worker: of the pieces that nobody has, or else of those that are late."""
+        fresh = work.without_call()
+        if not (wanting := fresh or work.without_call(work.late_seconds)) or not (idle := self._idle(work)):
             return
-        shares, rows = defaultdict(list), defaultdict(int)
-        for place in sorted(places, key=lambda place: -work.pieces[place].rows):
-            holders = [node for node in work.pieces[place].nodes if node in idle] or idle
-            node = min(holders, key=rows.__getitem__)
-            shares[node].append(place)
-            rows[node] += work.pieces[place].rows
-        late = {place for call in work.calls.values() for place in call.places}
-        if late.intersection(places):
+        if not fresh:
             work.late_seconds *= 2  # The pass may only be long, and must not spread to every idle worker.
+        workers = max(len(idle), len(self._context.membership.members()))
+        rows_max = sum(piece.rows for piece in work.pieces) / workers / _SHARES_PER_WORKER
+        busy = {call.member.name for call in work.younger_than(work.late_seconds)}
+        shares = deal(wanting, idle, rows_max, busy if fresh else ())
         for node, share in shares.items():
             member, actor = idle[node]
             pieces = [work.pieces[place] for place in share]
@@ -144,7 +162,9 @@ class OnWorkers:
         """Waits briefly, and takes in the calls that have ended. Returns whether any piece was answered."""
         if not work.calls:
             time.sleep(0.2)
-        done, before = ray.wait(list(work.calls), timeout=0.5)[0], len(work.answers)
+        enough, before = int(_LOOK_SHARE * len(work.calls)) + 1, len(work.answers)
+        if done := ray.wait(list(work.calls), num_returns=enough, timeout=_LOOK_SECONDS)[0]:
+            done = ray.wait(list(work.calls), num_returns=len(work.calls), timeout=0)[0]
         members = self._context.membership.members()
         gone = [reply for reply, call in work.calls.items() if members.get(call.member.name) != call.member]
         for reply in done or gone:

@@ -3,8 +3,10 @@
 import contextlib
 import ctypes
 import itertools
+import pickle
 import secrets
 import tempfile
+import zlib
 from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass, replace
 from typing import Self
@@ -19,12 +21,13 @@ from kestrel.cluster.config import Config
 from kestrel.cluster.etcd import Etcd, connect
 from kestrel.cluster.failures import explain
 from kestrel.cluster.storage.reading import SealedFolder
-from kestrel.cluster.storage.results import JobResult
 from kestrel.cluster.verify import reads
+from kestrel.core.parallel import in_parallel
 from kestrel.errors import NotFoundError, UnavailableError, WrongResultError
 from kestrel.verify.check import Effort, Spread, Verdict, check, spread_on_threads
 from kestrel.verify.links import STEP_BYTES, check_links, rows_that_fit
-from kestrel.verify.scans import RESULT_COLUMNS, SCORE_COLUMNS, Census, Claims, Draw
+from kestrel.verify.progress import Show
+from kestrel.verify.scans import RESULT_COLUMNS, SCORE_COLUMNS, Census, Claims, Draw, count_ids
 from kestrel.verify.shuffle import LocalScratch, Scratch
 
 #: A batch has about this many values at most, however long its vectors or its lists are.
@@ -72,6 +75,13 @@ class Access:
         if self._disk:
             with contextlib.suppress(_native.StoreError):
                 return self._disk.get_uncopied(file.path(folder), file.checksum)
+            # Any idle worker may come here, so it asks etcd where the file is only if these holders fail.
+            known = self._config.nodes
+            if peers := [
+                (node, known[node].endpoint) for node in file.nodes if node in known and node != self._node
+            ]:
+                with contextlib.suppress(_native.StoreError):
+                    return self._client.get(peers, file.path(folder), file.checksum)
         if folder not in self._folders:
             remedy = "the job cannot be verified"
             self._folders[folder] = SealedFolder(self._config, self._etcd, folder, owner, remedy)
@@ -174,17 +184,7 @@ class StoredPiece:
 def check_job(etcd: Etcd, job: str, effort: Effort, spread: Spread) -> Verdict:
     """Runs `check` on a committed job, wherever `spread` sends its passes."""
     record, report = catalog.committed(etcd, job)
-    try:
-        inputs = [
-            StoredPiece(folder, f"batch {name}", file, ["id", "vector"])
-            for name, folder in zip(report["batches"], report["batch_folders"], strict=True)
-            for file in filter(is_shard, catalog.locate(etcd, folder))
-        ]
-    except NotFoundError:
-        raise NotFoundError(
-            f"batches of {record.dataset} that job {job} read have since been dropped, or are orphans; "
-            "export it, and verify that against the input files"
-        ) from None
+    inputs = [piece for piece in _batch_pieces(etcd, report, ["id", "vector"]) if is_shard(piece.file)]
     verdict = check(inputs, _result_pieces(etcd, record), Claims.of(report), effort, spread)
     return replace(verdict, kept_unchecked=tuple(report.get("kept") or ()))
 
@@ -199,28 +199,52 @@ def check_job_links(
     check_links(pieces, verdict.k, verdict.scoring, Claims.of(report).metric, spread, scratch, memory)
 
 
-def check_job_here(config: Config, etcd: Etcd, job: str, effort: Effort) -> Verdict:
-    """Runs both, fetching every file to this process."""
+def check_job_here(config: Config, etcd: Etcd, job: str, effort: Effort, show: Show) -> Verdict:
+    """Runs every check, fetching every file to this process."""
     access = Access(config)
 
     def spread(function: Callable, pieces: Sequence, *arguments):
-        return spread_on_threads(function, [piece.at(access) for piece in pieces], *arguments)
+        return spread_on_threads(function, [piece.at(access) for piece in pieces], *arguments, show=show)
 
     verdict = check_job(etcd, job, effort, spread)
     if not effort.quick:
         with tempfile.TemporaryDirectory(prefix="kestrel-") as folder:
             check_job_links(etcd, job, verdict, spread, LocalScratch(folder))
+        check_kept_ids(etcd, job, spread)
     return verdict
 
 
-def check_kept_ids(config: Config, etcd: Etcd, job: str) -> None:
+def check_kept_ids(etcd: Etcd, job: str, spread: Spread) -> None:
     """Kept values are stored only once, under their rows' ids, so only those can be checked without the input."""
-    rows = JobResult(config, etcd, job).rows
+    record, report = catalog.committed(etcd, job)
+    if not report.get("kept"):
+        return
     draw = Draw(secrets.randbits(128), 0, 0, 0, 0)
-    sides = rows.ids(), (piece["id"].to_numpy() for piece in rows.kept([]))
-    given, kept = (Census.join([Census.of(ids, draw) for ids in side]) for side in sides)
+    sides = (
+        [replace(piece, columns=["id"], scores=None) for piece in _result_pieces(etcd, record)],
+        [piece for piece in _batch_pieces(etcd, report, ["id"]) if not is_shard(piece.file)],
+    )
+    given, kept = (Census.join(list(spread(count_ids, side, draw))) for side in sides)
     if given.count != kept.count or (given.sums != kept.sums).any():
         raise WrongResultError("the ids of the kept columns are not those of the result")
+
+
+def _batch_pieces(etcd: Etcd, report: dict, columns: Sequence[str]) -> list[StoredPiece]:
+    """Every file of the batches that a job read."""
+    folders = report["batch_folders"]
+    try:
+        located = list(in_parallel(lambda folder: catalog.locate(etcd, folder), folders))
+    except NotFoundError:
+        raise NotFoundError(
+            f"batches of {report['dataset']} that job {report['job']} read have since been dropped, or are orphans; "
+            "export it, and verify that against the input files"
+        ) from None
+    batches = zip(report["batches"], folders, located, strict=True)
+    return [
+        StoredPiece(folder, f"batch {name}", file, columns)
+        for name, folder, files in batches
+        for file in files
+    ]
 
 
 def _result_pieces(etcd: Etcd, record: Result) -> list[StoredPiece]:
@@ -236,18 +260,29 @@ def _result_pieces(etcd: Etcd, record: Result) -> list[StoredPiece]:
 
 
 def scan_on_node(config: Config, node: str, function: Callable, pieces: Sequence, arguments: tuple):
-    """Runs in a node's worker. Returns the answer for each piece, or the `WrongResultError` that it raised."""
+    """Runs in a node's worker. Returns the answer for each piece, or the `WrongResultError` that it raised, packed."""
     access, answers = Access(config, node), []
     for piece in pieces:
         _release_freed_memory()
         try:
-            answers.append(function(piece.at(access), *arguments))
+            answers.append(_packed(function(piece.at(access), *arguments)))
         except WrongResultError as error:
-            answers.append(error.with_traceback(None))
+            answers.append(_packed(error))
         except _native.StoreError as error:
             raise explain(f"{node} cannot store a file of the verification", [error]) from None
     _release_freed_memory()
     return answers
+
+
+def _packed(answer: object) -> bytes:
+    """An array that Ray delivers stays in the verifier's small object store for as long as it is used, and bytes do not.
+    Histograms are mostly zeros, so compressed they pass that store by."""
+    return zlib.compress(pickle.dumps(answer), 1)
+
+
+def unpacked(answer: bytes) -> object:
+    """One of the answers of `scan_on_node`."""
+    return pickle.loads(zlib.decompress(answer))
 
 
 def _release_freed_memory() -> None:
