@@ -305,9 +305,10 @@ class Execution:
         _native.failpoint("commit.before")
         # A catalog that begins after this finds the label, and so refuses the job's id.
         wait_at_the_gate(self._context)
-        conditions = [*self._guards(job), owner.is_unchanged, *catalog.is_open(job.folder), *holders_stay]
+        conditions = self._guards(job) + catalog.is_open(job.folder) + holders_stay
         is_whole = not have_vanished(self._context, self._detector.store, job.folder, files, driver.member)
         _native.failpoint("commit.after_last_look")
+        conditions += [owner.is_unchanged] if job.replaces else []
         is_committed = is_whole and self._etcd.txn(conditions, writes).succeeded
         _native.failpoint("commit.after")
         log.info("job %s: %s", job.id, "committed" if is_committed else "the commit was refused")
