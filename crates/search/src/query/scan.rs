@@ -248,7 +248,11 @@ impl Scanner {
             };
             let (tags, mut count) = (&mut self.tags[leaf], counts[leaf]);
             if S::NARROW_SUMS && screen > 0 {
-                count = self.sieve.screen::<S, BOTH_WAYS>(simd, bytes(leaf), &own_limits, tags, count);
+                let points = (bytes(leaf), &own_limits, mask[leaf]);
+                count = match BOTH_WAYS && mask[leaf] != WHOLE_GROUP[leaf] {
+                    true => self.sieve.screen::<S, true, true>(simd, points, tags, count),
+                    false => self.sieve.screen::<S, BOTH_WAYS, false>(simd, points, tags, count),
+                };
                 kept += count;
             }
             if count == 0 {
@@ -263,6 +267,14 @@ impl Scanner {
                 tags,
                 bytemuck::cast_slice_mut(&mut self.sieved),
             );
+            if BOTH_WAYS && mask[leaf] != WHOLE_GROUP[leaf] {
+                let sieved: &mut [[u16; LEAF_TILES]] = bytemuck::cast_slice_mut(&mut self.sieved);
+                for passed in &mut sieved[..count] {
+                    *passed = bytemuck::cast(
+                        bytemuck::cast::<_, u64>(*passed) & bytemuck::cast::<_, u64>(mask[leaf]),
+                    );
+                }
+            }
             for part in set_bits(self.list_hits(simd, leaf, count * LEAF_TILES, &mut hits)) {
                 prefetch(simd, tiles.tile((group * LANES + leaf) * LEAF_TILES + part).lines());
             }
