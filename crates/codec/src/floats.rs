@@ -4,6 +4,7 @@
 pub const FRACTION_BITS: u32 = f32::MANTISSA_DIGITS - 1;
 
 /// 2^exponent, for exponents of normal f64 values.
+#[inline(always)]
 pub fn power_of_two(exponent: i32) -> f64 {
     f64::from_bits(((exponent + 1023) as u64) << 52)
 }

@@ -1,7 +1,8 @@
 //! Choosing every border's rule together, so that all hosts end together.
 //!
 //! A sketch costs its receiver a search, and any rule is safe. So a busy region can shed work before a byte is sent,
-//! by sending more across its borders and receiving less. `price` lists what each border's rules would send, and
+//! by taking the thin side of its borders, and by sending more across them and receiving less.
+//! `price` lists what each border's rules would send, and
 //! `balance` picks one from each list. Neither times anything, so that they write the same bytes everywhere: the
 //! hosts' speeds come from the job's [`Pace`], which is recorded once, before any attempt reads it. So a retry chooses
 //! the same rules, as it must: the two sides of a border could miss a pair if they had different ones.
@@ -18,7 +19,7 @@ use kestrel_task::messages::{
 use kestrel_task::{Pace, Result, Revision, TaskOutput};
 use rayon::prelude::*;
 
-use super::profile::{leads, offers, usual_rule};
+use super::profile::{leads, offers, traffic, usual_rule};
 use super::rule::Rule;
 use super::support::read_support;
 use super::tuning;
@@ -113,12 +114,12 @@ pub fn balance(context: Context) -> Result<TaskOutput> {
     let mut rules = vec![Rules { borders: Vec::new(), parts: vec![0..0; regions] }; regions];
     let mut inboxes = vec![Vec::new(); regions];
     for choice in &choices {
-        let ([first, second], rule) = (choice.regions, usual_rule(choice.offer()));
+        let ([first, second], rule) = (choice.regions, Rule::new(choice.offer().rule, choice.is_thin));
         if rule.has_support() {
             rules[first].borders.push((second as u32, rule.lengths(), rule.is_thin));
             rules[second].borders.push((first as u32, rule.reversed().lengths(), rule.reversed().is_thin));
         }
-        let seconds = choice.seconds(choice.offer());
+        let seconds = choice.seconds();
         inboxes[first].push((second, seconds[0]));
         inboxes[second].push((first, seconds[1]));
     }
@@ -232,6 +233,7 @@ impl<'a> Hosts<'a> {
 }
 
 /// One border, and the rule that it has for now.
+#[derive(Clone, Copy)]
 struct Choice<'a> {
     /// The region that listed the offers, and the other.
     regions: [usize; 2],
@@ -240,6 +242,8 @@ struct Choice<'a> {
     /// The cheapest in bytes comes first.
     offers: &'a [Offer],
     chosen: usize,
+    /// Whether the first region is the thin side.
+    is_thin: bool,
 }
 
 impl Choice<'_> {
@@ -247,12 +251,16 @@ impl Choice<'_> {
         &self.offers[self.chosen]
     }
 
-    /// The work that an offer gives each of the two regions.
-    fn seconds(&self, offer: &Offer) -> [f64; 2] {
+    /// The work that the rule gives each of the two regions.
+    fn seconds(&self) -> [f64; 2] {
         [0, 1].map(|side| {
             // The sketches that a rule adds or removes lie farther off than the rest, and are searched faster.
-            let [usual, received] = [&self.offers[0], offer].map(|offer| f64::from(offer.sketches[1 - side]));
-            self.sketch_seconds[side] * (usual + tuning::MARGINAL_SKETCH_SHARE * (received - usual))
+            let [usual, received] =
+                [&self.offers[0], self.offer()].map(|offer| f64::from(offer.sketches[1 - side]));
+            // The thin side omits what it sent, so it saves about its own share of the border's sketches.
+            let share =
+                if self.is_thin == (side == 0) { received / sketches(self.offer()).max(1.0) } else { 1.0 };
+            share * self.sketch_seconds[side] * (usual + tuning::MARGINAL_SKETCH_SHARE * (received - usual))
         })
     }
 }
@@ -281,7 +289,7 @@ impl<'a> Loads<'a> {
                 .collect(),
             of_hosts: hosts.home_ends.iter().map(|end| end.max(first_sketches)).collect(),
         };
-        choices.iter().for_each(|choice| loads.add(choice.regions, choice.seconds(choice.offer())));
+        choices.iter().for_each(|choice| loads.add(choice.regions, choice.seconds()));
         loads
     }
 
@@ -330,8 +338,9 @@ fn choose<'a>(prices: &'a [Prices], hosts: &Hosts) -> Vec<Choice<'a>> {
     let mut choices = Vec::new();
     for (first, own) in prices.iter().enumerate() {
         for (second, offers) in own.offers.iter().map(|(region, offers)| (*region as usize, offers)) {
-            let sketch_seconds = [cost(first, second), cost(second, first)];
-            choices.push(Choice { regions: [first, second], sketch_seconds, offers, chosen: 0 });
+            let (sketch_seconds, is_thin) =
+                ([cost(first, second), cost(second, first)], usual_rule(&offers[0]).is_thin);
+            choices.push(Choice { regions: [first, second], sketch_seconds, offers, chosen: 0, is_thin });
         }
     }
     let mut loads = Loads::new(prices, hosts, &choices);
@@ -346,13 +355,15 @@ fn choose<'a>(prices: &'a [Prices], hosts: &Hosts) -> Vec<Choice<'a>> {
         let ramp = (f64::from(2 * sweep) / f64::from(tuning::BALANCE_SWEEPS)).min(1.0);
         let weight = tuning::OVERLOAD_PENALTY * ramp * ramp * sketches_each;
         for choice in &mut choices {
-            loads.add(choice.regions, choice.seconds(choice.offer()).map(|seconds| -seconds));
-            let total = |offer| {
-                sketches(offer) + weight * loads.overload(choice.regions, choice.seconds(offer), targets)
+            loads.add(choice.regions, choice.seconds().map(|seconds| -seconds));
+            let total = |option: Choice| {
+                f64::from(traffic(option.offer(), option.is_thin))
+                    + weight * loads.overload(option.regions, option.seconds(), targets)
             };
-            let totals = choice.offers.iter().map(total).enumerate();
-            choice.chosen = totals.min_by(|a, b| a.1.total_cmp(&b.1)).expect("there are offers").0;
-            loads.add(choice.regions, choice.seconds(choice.offer()));
+            let both_sides = |chosen| [false, true].map(|is_thin| Choice { chosen, is_thin, ..*choice });
+            let totals = (0..choice.offers.len()).flat_map(both_sides).map(|option| (option, total(option)));
+            *choice = totals.min_by(|a, b| a.1.total_cmp(&b.1)).expect("there are offers").0;
+            loads.add(choice.regions, choice.seconds());
         }
     }
     choices
@@ -407,6 +418,15 @@ mod tests {
         searches[0] = 170.0;
         for (changed, ratio) in [of_slow, outcome(searches, &Pace { searches: vec![[0.0; 2]; 8], ..even })] {
             assert!(changed > 2 && ratio < 1.1, "{changed} and {ratio}");
+        }
+    }
+
+    #[test]
+    fn a_busier_host_takes_the_thin_sides_and_sends_no_more() {
+        let prices = ring([150.0, 50.0, 150.0, 50.0, 150.0, 50.0, 50.0, 50.0]);
+        let pace = Pace { host_nodes: vec![1; 8], region_hosts: (0..8).collect(), ..Pace::one_host(8) };
+        for choice in &choose(&prices, &Hosts::new(&prices, &pace))[1..3] {
+            assert_eq!((choice.chosen, choice.is_thin), (0, choice.regions[0] == 2));
         }
     }
 

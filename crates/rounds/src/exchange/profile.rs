@@ -7,12 +7,12 @@ use std::collections::BTreeMap;
 
 use kestrel_partition::{Plan, RemoteQuery};
 use kestrel_search::Points;
+use kestrel_task::Result;
 use kestrel_task::messages::{OWN_PROFILES, Offer, PROFILES, Profile, RegionSample, Rules};
-use kestrel_task::{Exchange, Result};
 use rayon::prelude::*;
 
 use super::rule::Rule;
-use super::support::{Crossing, write_runs};
+use super::support::{Crossing, sketch_grid, write_runs};
 use super::tuning;
 use crate::Context;
 use crate::radius::{FINAL, code_above, length};
@@ -81,9 +81,11 @@ pub fn send_profiles(context: Context, plan: &Plan, sample: &RegionSample, with_
         };
         let probes =
             remote_queries.iter().filter(|_| with_probes).filter(is_shallow).step_by(tuning::PROBE_STRIDE);
-        let probes =
-            probes.map(|remote| Crossing { position: remote.row, radius: code_above(reach(remote)) });
-        let (probes, _) = write_runs(Exchange::Sketch, &points, &Vec::from_iter(probes), Rule::default());
+        let probe = |remote: &RemoteQuery| {
+            let (vector, radius) = (points.vector(remote.row as usize), code_above(reach(remote)));
+            Crossing { position: remote.row, radius, grid: sketch_grid(vector, radius, 0.0, Rule::default()) }
+        };
+        let (probes, _) = write_runs(&points, &Vec::from_iter(probes.map(probe)));
         let points = remote_queries.iter().step_by(step.max(1)).map(point).collect();
         (region, Profile { radius_max, weight: (sample.stride * step) as f32, points, probes })
     };
@@ -93,12 +95,12 @@ pub fn send_profiles(context: Context, plan: &Plan, sample: &RegionSample, with_
     OWN_PROFILES.write(context.files, profiles)
 }
 
-/// A high quantile of the radii that are not final, if it is finite.
+/// The longest support radius that is worth trying for these radii, if it is finite.
 fn high_radius(radii: impl Iterator<Item = u32>) -> Option<f64> {
     let mut radii = Vec::from_iter(radii.filter(|&radius| radius != FINAL));
     let rank = (radii.len() as f64 * tuning::SUPPORT_RADIUS_QUANTILE) as usize;
     (rank < radii.len())
-        .then(|| length(*radii.select_nth_unstable(rank).1))
+        .then(|| tuning::SUPPORT_RADIUS_STRETCH * length(*radii.select_nth_unstable(rank).1))
         .filter(|radius| radius.is_finite())
 }
 
@@ -123,13 +125,18 @@ pub fn agree(context: Context) -> Result<Rules> {
     Ok(Rules { borders: rules.into_iter().flatten().collect(), parts: Vec::new() })
 }
 
-/// An offer's rule, whose thin side is the one that sends more.
+/// An offer's rule, whose thin side is the one that sends fewer. Its points go on for most pairs, so each stands for more of them.
 pub fn usual_rule(offer: &Offer) -> Rule {
-    Rule::new(offer.rule, offer.sketches[0] > offer.sketches[1])
+    Rule::new(offer.rule, offer.sketches[0] <= offer.sketches[1])
+}
+
+/// What an offer sends, in sketches from a full side, if the region that lists it is thin or is not.
+pub fn traffic(offer: &Offer, is_thin: bool) -> f32 {
+    tuning::THIN_SKETCH_PRICE * offer.sketches[usize::from(!is_thin)] + offer.sketches[usize::from(is_thin)]
 }
 
 /// The rules, as the region of `own` sees them, that are the cheapest at some price for the one way against the
-/// other. The one that sends the fewest in all comes first.
+/// other. The one with the least [`traffic`] comes first.
 pub fn offers(own: &Profile, other: &Profile) -> Vec<Offer> {
     let (own_costs, other_costs) = (Costs::of(own), Costs::of(other));
     let rules = tuning::SUPPORT_RADIUS_SHARES.into_iter().flat_map(|share| {
@@ -149,7 +156,8 @@ pub fn offers(own: &Profile, other: &Profile) -> Vec<Offer> {
         let cost = |&at: &usize| (price * all[at].sketches[0] + all[at].sketches[1]).to_bits();
         (0..all.len()).min_by_key(cost).expect("there are rules")
     };
-    let mut chosen = vec![cheapest(1.0)];
+    let usual_traffic = |&at: &usize| traffic(&all[at], usual_rule(&all[at]).is_thin).to_bits();
+    let mut chosen = Vec::from_iter((0..all.len()).min_by_key(usual_traffic));
     for at in tuning::PRICE_RATIOS.into_iter().flat_map(|ratio| [ratio, 1.0 / ratio]).map(cheapest) {
         chosen.extend(Some(at).filter(|at| !chosen.contains(at)));
     }

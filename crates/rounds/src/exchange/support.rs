@@ -1,5 +1,7 @@
 //! The first pass: choosing the points that cross each border, and the message that carries them.
 
+use std::hash::Hasher;
+
 use kestrel_codec::{Grid, read_flags, read_numbers, write_flags, write_numbers, write_sorted};
 use kestrel_partition::{Plan, Strips, Walk};
 use kestrel_search::Points;
@@ -9,6 +11,7 @@ use kestrel_task::messages::{
 };
 use kestrel_task::{Exchange, Result, TaskOutput};
 use rayon::prelude::*;
+use rustc_hash::FxHasher;
 
 use super::incoming::{Incoming, read_vectors, write_identities, write_vectors};
 use super::profile::agree;
@@ -20,6 +23,8 @@ use crate::region::Segment;
 
 /// Positions that one thread walks the plan for at a time.
 const WALK_ROWS: usize = 4096;
+/// The slots of the table in which a sender looks for equal sketches. A power of two.
+const RECENT_SKETCHES: usize = 2048;
 
 /// The `Sketch` stage, or in a direct exchange the `Send` stage.
 pub fn send_support(context: Context) -> Result<TaskOutput> {
@@ -72,25 +77,24 @@ pub struct Crossing {
     pub position: u32,
     /// The code of its radius; or [`FINAL`] if its ball misses that region, and it goes only as support.
     pub radius: u32,
+    /// The grid of its sketch, or `None` if it travels whole.
+    pub grid: Option<Grid>,
 }
 
 /// For each region, the points that its rule sends there, by position.
 fn find_crossings(
-    Segment { context, region: home, .. }: Segment,
+    Segment { context, region: home, layout, .. }: Segment,
     plan: &Plan,
     points: &Points,
     radii: &[u32],
     borders: &[Rule],
 ) -> Result<Vec<Vec<Crossing>>> {
-    // Depths matter only on a border with support.
-    let mut separators = plan.separators(home);
-    for (separator, _) in separators.iter_mut().zip(borders).filter(|(_, rule)| !rule.has_support()) {
-        *separator = Default::default();
-    }
+    let separators = plan.separators(home);
     let home = home..home + 1;
     let support_radius_max = borders.iter().map(|rule| rule.support_radius).fold(0.0, f64::max);
     // Outside its strip, `Rule::bound_max` sends no point.
-    let strips = Strips::new(plan, separators.iter().zip(borders.iter().map(|rule| rule.lengths())));
+    let supported = separators.iter().zip(borders).filter(|(_, rule)| rule.has_support());
+    let strips = Strips::new(plan, supported.map(|(separator, rule)| (separator, rule.lengths())));
     let walk_from = |first: usize| {
         let (mut walk, mut found) = (Walk::new(plan, points.dim), Vec::new());
         for (row, &code) in radii.iter().enumerate().skip(first).take(WALK_ROWS) {
@@ -106,7 +110,12 @@ fn find_crossings(
             let radii = radius..radius.max(support_radius_max);
             for &(region, bound) in walk.reach_each(vector, radii, &home, &strips, bound_max) {
                 let radius = if f64::from(bound) <= radius { code } else { FINAL };
-                found.push((region, Crossing { position: row as u32, radius }));
+                let (rule, separator) = (borders[region as usize], &separators[region as usize]);
+                let grid = match layout.exchange {
+                    Exchange::Direct => None,
+                    Exchange::Sketch => sketch_grid(vector, radius, separator.depth(vector), rule),
+                };
+                found.push((region, Crossing { position: row as u32, radius, grid }));
             }
         }
         found
@@ -134,42 +143,36 @@ fn write_support(
     crossings: &[Crossing],
     rule: Rule,
 ) -> (Support, Outgoing) {
-    let (runs, sent) = write_runs(layout.exchange, points, crossings, rule);
+    let (runs, sent) = write_runs(points, crossings);
     let needs_ids = layout.exchange == Exchange::Direct && rule.has_support();
     let wanted = sent.positions.iter().copied().filter(|_| needs_ids);
     (Support { runs, identities: write_identities(points, context.spec.list_length(), wanted).0 }, sent)
 }
 
 /// The same without ids.
-pub fn write_runs(
-    exchange: Exchange,
-    points: &Points,
-    crossings: &[Crossing],
-    rule: Rule,
-) -> (Vec<SupportRun>, Outgoing) {
-    let (dim, vector) = (points.dim, |crossing: &Crossing| points.vector(crossing.position as usize));
-    // A support point is compared with the receiver's radii, so however short its own is, it needs no finer grid than theirs.
-    let grid = |crossing: &Crossing| {
-        let radius = length(crossing.radius).max(tuning::SUPPORT_RADIUS_TYPICAL * rule.support_radius);
-        Grid::with_error(vector(crossing), tuning::SKETCH_ERROR_MAX * radius)
-            .filter(|_| exchange != Exchange::Direct)
-    };
-    let mut crossings = Vec::from_iter(crossings.iter().map(|crossing| (grid(crossing), *crossing)));
-    crossings.sort_by_key(|&(grid, _)| grid);
-
-    let mut sent = Outgoing::default();
-    let mut write_run = |run: &[(Option<Grid>, Crossing)]| {
-        let (grid, mut known, mut errors) = (run[0].0, vec![0.0; run.len() * dim], Vec::new());
-        for ((_, crossing), known) in run.iter().zip(known.chunks_exact_mut(dim)) {
-            match grid {
-                Some(grid) => errors.push(grid.round(vector(crossing), known)),
-                None => known.copy_from_slice(vector(crossing)),
+pub fn write_runs(points: &Points, crossings: &[Crossing]) -> (Vec<SupportRun>, Outgoing) {
+    let (dim, mut crossings, mut sent) = (points.dim, crossings.to_vec(), Outgoing::default());
+    crossings.sort_by_key(|crossing| crossing.grid);
+    let mut write_run = |run: &mut [Crossing]| {
+        let positions = Vec::from_iter(run.iter().map(|crossing| crossing.position));
+        let (grid, mut known, mut errors) = (run[0].grid, pick(&points.coords, dim, &positions), Vec::new());
+        if let Some(grid) = grid {
+            let mut vector = vec![0.0; dim];
+            for known in known.chunks_exact_mut(dim) {
+                vector.copy_from_slice(known);
+                errors.push(grid.round(&vector, known));
             }
+            if let Some(order) = order_with_equals_together(dim, &known) {
+                run.copy_from_slice(&pick(run, 1, &order));
+                (known, errors) = (pick(&known, dim, &order), pick(&errors, 1, &order));
+            }
+        }
+        for crossing in &*run {
             sent.positions.push(crossing.position);
             sent.grids.push(grid.map(|grid| grid.exponent));
             sent.radii.push(crossing.radius);
         }
-        let radii = run.iter().map(|(_, crossing)| crossing.radius);
+        let radii = run.iter().map(|crossing| crossing.radius);
         SupportRun {
             count: run.len(),
             grid: grid.map(|grid| grid.exponent),
@@ -179,8 +182,46 @@ pub fn write_runs(
             radii: write_numbers(&Vec::from_iter(radii.filter(|&radius| radius != FINAL))),
         }
     };
-    let runs = crossings.chunk_by(|a, b| a.0 == b.0).map(&mut write_run).collect();
+    let runs = crossings.chunk_by_mut(|a, b| a.grid == b.grid).map(&mut write_run).collect();
     (runs, sent)
+}
+
+/// The grid of a point's first sketch, or `None` if it must travel whole. Any grid is exact.
+/// A vector that lies too far from zero for the grid that suits it gets the coarsest.
+pub fn sketch_grid(vector: &[f32], radius: u32, depth: f64, rule: Rule) -> Option<Grid> {
+    // A support point is compared with the receiver's radii, so however short its own is, it needs no finer grid than theirs.
+    let reach = length(radius).max(tuning::SUPPORT_RADIUS_TYPICAL * rule.support_radius);
+    // A point that all the other side's sent ones outrank is tested only against those that lie deeper.
+    let skipped = if rule.outranks_short(radius) { 0.0 } else { rule.other_depth };
+    let gap = if depth > 0.0 { (depth + skipped) / reach } else { tuning::SKETCH_GAP_UNKNOWN };
+    [gap, 1.0].into_iter().find_map(|gap| Grid::with_error(vector, tuning::sketch_error(gap) * reach))
+}
+
+/// An order of the `sketches` in which each follows the first that equals it, or `None` if they need not move.
+///
+/// Near duplicates then take few bytes in every pass, and share one search. An index keeps them close, so only recent
+/// sketches are remembered. One that is missed costs only bytes and time.
+fn order_with_equals_together(dim: usize, sketches: &[f32]) -> Option<Vec<u32>> {
+    let mut recent: Vec<Option<(u64, u32)>> =
+        vec![None; (4 * sketches.len() / dim).next_power_of_two().min(RECENT_SKETCHES)];
+    let first_equal = |(sketch, row): (&[f32], u32)| {
+        let mut hasher = FxHasher::default();
+        sketch.iter().for_each(|x| hasher.write_u32(x.to_bits()));
+        let (hash, slot) = (hasher.finish(), hasher.finish() as usize & (recent.len() - 1));
+        recent[slot].take_if(|(known, _)| *known != hash);
+        recent[slot].get_or_insert((hash, row)).1
+    };
+    let firsts = Vec::from_iter(sketches.chunks_exact(dim).zip(0..).map(first_equal));
+    let mut order = (!firsts.is_sorted()).then(|| Vec::from_iter(0..firsts.len() as u32))?;
+    order.sort_by_key(|&row| firsts[row as usize]);
+    Some(order)
+}
+
+/// Rows of `width` values, in the given order.
+fn pick<T: Copy>(values: &[T], width: usize, order: &[u32]) -> Vec<T> {
+    let mut picked = Vec::with_capacity(order.len() * width);
+    order.iter().for_each(|&row| picked.extend_from_slice(&values[row as usize * width..][..width]));
+    picked
 }
 
 /// As the receiver: the points of a message that crossed a border with this rule. `None` if it is malformed.

@@ -2,13 +2,31 @@
 //! the measurements behind them.
 
 use kestrel_plan::width;
-pub use kestrel_plan::{SEARCHED_RADII, SKETCH_ERROR_MAX, SUPPORT_RADIUS_QUANTILE};
+pub use kestrel_plan::{SEARCHED_RADII, SUPPORT_RADIUS_QUANTILE};
 use kestrel_task::{JobSpec, Layout};
 
+/// The longest support radius that is tried, as a multiple of the [`SUPPORT_RADIUS_QUANTILE`] of the radii.
+/// A point with a longer radius crosses every border that its ball touches.
+pub const SUPPORT_RADIUS_STRETCH: f64 = 1.3;
 /// The typical radius of the points that support is sent for, as a share of the support radius. Bytes hardly depend on it.
-pub const SUPPORT_RADIUS_TYPICAL: f64 = 0.7;
+pub const SUPPORT_RADIUS_TYPICAL: f64 = 0.5;
 /// The support radii that two regions try, as shares of the largest allowed.
 pub const SUPPORT_RADIUS_SHARES: [f64; 8] = [1.0, 0.92, 0.84, 0.76, 0.68, 0.58, 0.45, 0.3];
+
+/// A first sketch's typical error is between half of this share of its radius and all of it. `gap` is the share of the radius
+/// that lies between the point and the nearest that it may be tested against.
+///
+/// A sketch with a small gap almost surely survives, so none of its bits is wasted, and they shorten a long search.
+/// One with a gap over 0.8 seldom does. `journal/sketch-precision.md` has the counts.
+pub fn sketch_error(gap: f64) -> f64 {
+    (0.026 + 0.28 * gap * gap * gap).min(0.22)
+}
+
+/// The gap that is assumed where no plane parts two regions.
+pub const SKETCH_GAP_UNKNOWN: f64 = 0.6;
+/// What a sketch from a border's thin side costs in all passes, where one from its full side costs 1.
+/// It is far more likely to survive, but which points do hardly depends on the rule.
+pub const THIN_SKETCH_PRICE: f32 = 1.1;
 
 /// A border offers its cheapest rule when a sketch one way costs this many of the other way, and the reverse.
 pub const PRICE_RATIOS: [f32; 10] = [1.2, 1.4, 1.7, 2.0, 2.5, 3.2, 4.5, 7.0, 12.0, 32.0];
