@@ -4,6 +4,7 @@
 Both sides build and search on all the cores that this process may use, in alternate runs, and the median counts.
 A fresh sample of our rows must equal brute force to the bit. Peers round differently, so their distances must only be close.
 Fashion-MNIST is Debian's package `dataset-fashion-mnist`; without it those cases are left out.
+So are those of sentences, unless `make peers EMBEDDINGS=FOLDER` names what bench/embeddings.py wrote.
 """
 
 import argparse
@@ -11,7 +12,9 @@ import gzip
 import os
 import statistics
 import time
+from collections.abc import Callable
 from pathlib import Path
+from typing import NamedTuple
 
 # The OpenBLAS inside Faiss may not know the processor, and then picks a kernel that is several times slower.
 _FLAGS = Path("/proc/cpuinfo").read_text() if os.path.exists("/proc/cpuinfo") else ""
@@ -28,6 +31,7 @@ from scipy.spatial import cKDTree
 
 FASHION = Path("/usr/share/datasets/fashion-mnist")
 CHECKED_ROWS = 20
+SECONDS_MIN = 0.3
 
 
 def with_pykdtree(points, queries, k):
@@ -52,47 +56,79 @@ def fashion(split: str) -> np.ndarray:
     return np.frombuffer(data, np.uint8, offset=16).reshape(-1, 784).astype(np.float32)
 
 
-def cases(random):
-    """Each case's name, points, queries, k and peers, and the least ratio that we aim for."""
-    yield "uniform, 5M × 2, k = 1", random.random((5_000_000, 2), np.float32), None, 1, TREES, 3
-    yield "uniform, 5M × 3, k = 15", random.random((5_000_000, 3), np.float32), None, 15, TREES, 4
-    unit = brute_force.unit_vectors(random.standard_normal((50_000, 1024), np.float32))
-    yield "isotropic unit vectors, 50k × 1,024, k = 15", unit, None, 15, FLAT, 2
+class Case(NamedTuple):
+    name: str
+    points: np.ndarray
+    k: int
+    peers: dict
+    #: The least ratio that we aim for.
+    aim: float
+    queries: np.ndarray | None = None
+    metric: str = "euclidean"
+    #: Our side, if it is not `kestrel.knn`.
+    search: Callable | None = None
+
+
+def cases(random, embeddings: Path | None):
+    uniform = lambda *shape: random.random(shape, np.float32)
+    noise = lambda *shape: random.standard_normal(shape, np.float32)
+    yield Case("uniform, 5M × 2, k = 1", uniform(5_000_000, 2), 1, TREES, 3)
+    yield Case("uniform, 5M × 3, k = 15", uniform(5_000_000, 3), 15, TREES, 4)
+    if embeddings:
+        small, large = (np.load(embeddings / f"all-{name}-v2.npy") for name in ("MiniLM-L6", "mpnet-base"))
+        yield Case("sentences, 100k × 384, cosine, k = 15", small, 15, FLAT, 10, metric="cosine")
+        yield Case("sentences, 40k × 768, cosine, k = 15", large, 15, FLAT, 10, metric="cosine")
+        yield Case("sentences, 100k × 384, cosine, k = 500", small, 500, FLAT, 3, metric="cosine")
+    yield Case("noise, 50k × 768, k = 15", noise(50_000, 768), 15, FLAT, 3)
+    yield Case("noise, 30k × 1,536, k = 15", noise(30_000, 1536), 15, FLAT, 3)
     if FASHION.exists():
         train, test = fashion("train"), fashion("t10k")
-        yield "Fashion-MNIST, 70k × 784, k = 100", np.vstack([train, test]), None, 100, FLAT, 3
-        yield "Fashion-MNIST, 70k × 784, k = 1,000", np.vstack([train, test]), None, 1000, FLAT, 1.5
-        yield (
-            "1,000 queries against 60k × 784, k = 100",
-            train,
-            random.choice(test, 1000, False),
-            100,
-            FLAT,
-            1,
+        for k, aim in (15, 12), (100, 3), (1000, 1.5):
+            yield Case(f"Fashion-MNIST, 70k × 784, k = {k:,}", np.vstack([train, test]), k, FLAT, aim)
+        yield Case(
+            "1,000 queries against 60k × 784, k = 100", train, 100, FLAT, 1, random.choice(test, 1000, False)
         )
+    yield Case("1,000 points × 384, k = 15", noise(1000, 384), 15, FLAT, 1)
+    yield Case("1,000 points × 3, k = 15", uniform(1000, 3), 15, TREES, 0.5)
+    points, queries = uniform(1_000_000, 3), uniform(1000, 3)
+    index, tree = kestrel.Index(points), KDTree(points)
+    built = {"pykdtree": lambda _, queries, k: tree.query(queries, k)[0]}
+    name = "1,000 queries on a built index of 1M × 3, k = 15"
+    yield Case(name, points, 15, built, 1, queries, search=lambda: index.search(queries, 15))
 
 
 def timed(search, *arguments, **options):
-    start = time.perf_counter()
-    return search(*arguments, **options), time.perf_counter() - start
+    """A short call is repeated, and its median counts. Otherwise the other side's threads would still be spinning beside it."""
+    seconds = []
+    while sum(seconds) < SECONDS_MIN:
+        start = time.perf_counter()
+        found = search(*arguments, **options)
+        seconds.append(time.perf_counter() - start)
+    return found, statistics.median(seconds)
 
 
-def measure(points, queries, k, peers, repeats, random) -> dict[str, list[float]]:
-    seconds = {name: [] for name in ["Kestrel", *peers]}
-    asked, self_columns = (points, 1) if queries is None else (queries, 0)
+def measure(case: Case, repeats: int, random) -> dict[str, list[float]]:
+    points, queries, k = case.points, case.queries, case.k
+    seconds = {name: [] for name in ["Kestrel", *case.peers]}
+    # A peer is given unit vectors, and so is spared making them.
+    given = brute_force.unit_vectors(points) if case.metric == "cosine" else points
+    asked, self_columns = (given, 1) if queries is None else (queries, 0)
     rows = random.integers(len(asked), size=CHECKED_ROWS)
-    neighbors, distances = brute_force.neighbors(np.arange(len(points)), points, k, rows, queries=queries)
+    neighbors, distances = brute_force.neighbors(
+        np.arange(len(points)), points, k, rows, queries=queries, metric=case.metric
+    )
+    squared = 2 * distances if case.metric == "cosine" else distances**2
+    ours = case.search or (lambda: kestrel.knn(points, k, queries=queries, metric=case.metric))
     for _ in range(repeats):
-        found, took = timed(kestrel.knn, points, k, queries=queries)
+        found, took = timed(ours)
         assert np.array_equal(found.neighbors[rows], neighbors) and np.array_equal(
             found.distances[rows], distances
         )
         seconds["Kestrel"].append(took)
-        for name, search in peers.items():
-            found, took = timed(search, points, asked, k + self_columns)
-            np.testing.assert_allclose(
-                found[rows, self_columns:], distances ** (2 if peers is FLAT else 1), rtol=1e-3
-            )
+        for name, search in case.peers.items():
+            found, took = timed(search, given, asked, k + self_columns)
+            expected = squared if case.peers is FLAT else distances
+            np.testing.assert_allclose(found[rows, self_columns:], expected, 1e-3, 1e-5 * expected.max())
             seconds[name].append(took)
     return seconds
 
@@ -101,17 +137,19 @@ def main():
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
     parser.add_argument("--repeats", type=int, default=3)
     parser.add_argument("--only", default="", metavar="TEXT", help="the cases whose names hold this")
+    parser.add_argument("--embeddings", type=Path, default=os.environ.get("EMBEDDINGS"), metavar="FOLDER")
     arguments, random = parser.parse_args(), np.random.default_rng()
     print(f"{_native.usable_cores()} cores, kernel {_native.kernels()[0]}, load {os.getloadavg()[0]:.0f}\n")
     print("| Case | Kestrel, s | Best peer | Its s | Ratio | Aim |\n|---|---|---|---|---|---|")
-    for name, points, queries, k, peers, aim in cases(random):
-        if arguments.only in name:
-            seconds = measure(points, queries, k, peers, arguments.repeats, random)
+    for case in cases(random, arguments.embeddings):
+        if arguments.only in case.name:
+            seconds = measure(case, arguments.repeats, random)
             medians = {each: statistics.median(times) for each, times in seconds.items()}
-            best = min(peers, key=medians.get)
+            best = min(case.peers, key=medians.get)
             ours, theirs = medians["Kestrel"], medians[best]
             print(
-                f"| {name} | {ours:.2f} | {best} | {theirs:.2f} | {theirs / ours:.1f} | {aim} |", flush=True
+                f"| {case.name} | {ours:.3g} | {best} | {theirs:.3g} | {theirs / ours:.2f} | {case.aim} |",
+                flush=True,
             )
 
 
