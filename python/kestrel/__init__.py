@@ -8,9 +8,11 @@ from kestrel.core import extras, forks
 # Each public name and its module. They load on first use, so that the command starts without NumPy.
 _HOMES = {
     "Client": "kestrel.api.client",
+    "Index": "kestrel.api.index",
     "JobResult": "kestrel.cluster.storage.results",
     "KNeighborsTransformer": "kestrel.api.transformer",
     "Neighbors": "kestrel.results.neighbors",
+    "Pairs": "kestrel.results.pairs",
     "__version__": "kestrel._native",
     "connect": "kestrel.api.client",
     "knn": "kestrel.api.knn",

@@ -317,7 +317,7 @@ class Input:
     ) -> Input: ...
     @staticmethod
     def from_memory(
-        values: Any, dim: int, is_float64: bool, ids: Any, round_float64: bool, metric: str
+        values: Any, dim: int, dtype: str, ids: Any, round_float64: bool, metric: str
     ) -> Input: ...
     def unrounded(self) -> Input: ...
     def validate(self) -> str: ...
@@ -336,8 +336,32 @@ def hash_keys(bytes: Any, offsets: Any) -> bytearray: ...
 
 @final
 class Index:
-    def __new__(cls, points: Input, threads: int) -> Self: ...
-    def nearest(self, queries: Input, k: int, threads: int) -> tuple[bytearray, bytearray]: ...
+    def __new__(cls, points: Input, threads: int, is_cosine: bool = False, ranks: Any = None) -> Self: ...
+    @property
+    def dtype(self) -> str: ...
+    def vectors(self, start: int, stop: int) -> bytearray: ...
+    def nearest(
+        self,
+        queries: Input | None,
+        k: int,
+        rows: Any,
+        distances: Any,
+        threads: int,
+        with_self: bool = False,
+        observe: Callable[[int], object] | None = None,
+    ) -> None: ...
+    def count_within(
+        self, queries: Input | None, runs: Sequence[tuple[int, int]], limit_squared: float, threads: int
+    ) -> int: ...
+    def within(
+        self,
+        queries: Input | None,
+        runs: Sequence[tuple[int, int]],
+        limit_squared: float,
+        pairs_max: int,
+        threads: int,
+        observe: Callable[[int], object] | None = None,
+    ) -> _list[bytearray] | None: ...
 
 def run_local(
     input: Input,

@@ -81,7 +81,7 @@ def test_a_table_may_have_a_column_for_each_feature(tmp_path, capsys):
     [
         ("a.hdf5", b"\x89HDF\r\n\x1a\n", "is an HDF5 file"),
         ("a.npz", b"PK\x03\x04....", "is a zip archive"),
-        ("a.csv", b"id,x\n1,2\n", "is a text file"),
+        ("a.txt", b"id,x\n1,2\n", "is a text file"),
         ("a.ivecs", vecs(np.ones((2, 2), "i4")), "neighbours' numbers"),
         ("a.fbin", counted(VECTORS)[:-4], "should have 700 rows, and has 699"),
         ("a.fvecs", vecs(VECTORS)[:-4], "should have 700 rows, and has 699"),

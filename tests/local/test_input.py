@@ -225,8 +225,8 @@ def test_missing_and_broken_files(tmp_path, refusal):
 
 def test_bad_options(tmp_path, refusal):
     np.save(tmp_path / "a.npy", VECTORS)
-    assert "k is 0: choose a k from 1 to 1000" in refusal("--k", 0, tmp_path)
-    assert "k is 1001" in refusal("--k", 1001, tmp_path)
+    assert "k is 0: choose a k from 1 to 8000" in refusal("--k", 0, tmp_path)
+    assert "k is 8001" in refusal("--k", 8001, tmp_path)
     assert "regions is 0" in refusal("--regions", 0, tmp_path)
     assert "threads is 0" in refusal("--threads", 0, tmp_path)
     assert "memory is 1.0 MiB" in refusal("--memory", "1MiB", tmp_path)

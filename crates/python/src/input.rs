@@ -8,7 +8,7 @@ use kestrel_search::Points;
 use kestrel_tables::{Element, IdSource, InputFile, InputOptions, Problem, TableError};
 use kestrel_task::{Metric, TaskError};
 use pyo3::buffer::PyBuffer;
-use pyo3::exceptions::PyIndexError;
+use pyo3::exceptions::{PyIndexError, PyValueError};
 use pyo3::prelude::*;
 use pyo3::pybacked::PyBackedBytes;
 use pyo3::types::{PyByteArray, PyBytes};
@@ -80,7 +80,7 @@ impl Input {
         py: Python<'_>,
         values: PyBuffer<u8>,
         dim: usize,
-        is_float64: bool,
+        dtype: &str,
         ids: Option<(PyBuffer<u64>, String)>,
         round_float64: bool,
         metric: &str,
@@ -88,11 +88,18 @@ impl Input {
         let ids =
             ids.map(|(ids, name)| PyResult::Ok((ids.to_vec(py)?, parse_id_type(&name)?))).transpose()?;
         let values = borrowed(values)?;
-        let float = if is_float64 { Element::F64 } else { Element::F32 };
+        let element = match dtype {
+            "int8" => Element::I8,
+            "uint8" => Element::U8,
+            "float16" => Element::F16,
+            "float32" => Element::F32,
+            "float64" => Element::F64,
+            _ => return Err(PyValueError::new_err(format!("a matrix of {dtype}"))),
+        };
         let options =
             InputOptions { round_float64, metric: parse_metric(metric)?, ..InputOptions::default() };
         Ok(Self(
-            kestrel_tables::Input::from_memory(dim, float, values, ids, &options).map_err(Failure::from)?,
+            kestrel_tables::Input::from_memory(dim, element, values, ids, &options).map_err(Failure::from)?,
             None,
         ))
     }

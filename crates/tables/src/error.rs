@@ -32,7 +32,7 @@ pub enum Problem {
     Changed,
     #[error("cannot hold the ids while they are checked ({0}); free some space, or set TMPDIR")]
     NoRoomForIds(std::io::Error),
-    #[error("is {0}, which is not read; convert it to Parquet, .npy, .fvecs or .fbin")]
+    #[error("is {0}, which is not read; convert it to Parquet, CSV, .npy, .fvecs or .fbin")]
     Format(&'static str),
     #[error("has no rows; give at least one point")]
     NoRows,
@@ -65,6 +65,8 @@ pub enum Problem {
     NullId(u64),
     #[error("row {0} has a vector that is null, is empty or holds a null; drop the row or fill it in")]
     NullVector(u64),
+    #[error("row {0} is a sparse vector of Spark ML; convert the column with vector_to_array")]
+    SparseVector(u64),
     #[error("row {row} has the negative id {id}; ids must be from 0 to 2^64 - 1")]
     NegativeId { row: u64, id: i64 },
     #[error("row {row} (id {id}) holds {value}; drop the row or replace the value with a finite one")]

@@ -11,8 +11,10 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
 
+from kestrel.api import query_scores
+from kestrel.api.index import Index
+from kestrel.api.progress import of_job
 from kestrel.api.rescoring import rescored
-from kestrel.core import units
 from kestrel.core.options import JobOptions, whole_number
 from kestrel.errors import InputError
 from kestrel.io import inputs
@@ -38,6 +40,7 @@ def knn(
     regions: int | None = None,
     threads: int | None = None,
     memory: int | str | None = None,
+    progress: bool = False,
 ) -> Neighbors:
     """Finds the exact `k` nearest neighbours of every point, or of every query.
 
@@ -47,9 +50,9 @@ def knn(
         Of 1 to 4,096 dimensions, in any type of float or integer. A table is anything that offers an Arrow
         stream, such as a pandas or Polars frame, or a list of dicts, namedtuples or pandas series.
         It has a column of lists, or else a column for each feature, and may have a column of ids.
-        Paths name Parquet, .npy, .fvecs or .fbin files, or folders of them.
+        Paths name Parquet, .npy, .fvecs or .fbin files or folders of them, or CSV or Arrow files.
     k : int
-        From 1 to 1,000.
+        From 1 to 8,000.
     queries : as `points`, optional
         Each gets its `min(k, n)` nearest points. Nothing is left out, and their ids may overlap the points'.
         If both have a column for each feature, they must have the same, in any order.
@@ -72,10 +75,13 @@ def knn(
         and that column is kept too: as "key", if its name is "id".
     scores : bool, "combined", "k-distance" or "lof"
         Also compute outlier scores, which docs/scores.md defines. True means "combined".
+        Queries can have the other two. The points are then held in a `kestrel.Index`, whatever `memory` says.
     regions, threads : int, optional
         These change the speed, and never the answer. A search of float64 is always one region.
     memory : int or str, optional
         Bytes, or a size such as "4GiB", for the search itself. The rest goes to the temporary folder.
+    progress : bool
+        Show a bar, in a terminal or a notebook.
 
     Raises
     ------
@@ -100,10 +106,6 @@ def knn(
         raise InputError("there are query_ids, but no queries; give both or neither")
     # The engine searches for at least one other point, even if none is wanted.
     options = JobOptions(k - 1 if include_self and k > 1 else k, regions, scores=scores)
-    resources = {
-        "threads": threads,
-        "memory": units.parse_bytes(memory) if isinstance(memory, str) else memory,
-    }
     reading = {"id_column": id_column, "vector_column": vector_column, "round_float64": round_float64}
     with contextlib.ExitStack() as stack:
         opened = lambda *given, **more: stack.enter_context(
@@ -116,8 +118,14 @@ def knn(
             asked = opened(queries, query_ids, keep=keep)
             # A column that the queries keep is none of their features, and so none of the points' either.
             base = opened(points, ids, leave_out=keep if asked.features else ())
+            if scoring := query_scores.scoring(scores):
+                index = Index.of_source(base, threads)
+                found = index.search_rows(index.queries_of(asked), k, scoring, progress)
+                asked.points.check_unchanged()
+                return found
             queries, kept, *_ = asked.matched_to(base.features, "`points`", "`queries`")
         source = base.points
+        resources = {"threads": threads, "memory": memory, "observe": stack.enter_context(of_job(progress))}
         if options.scores:
             found = _search_and_score(source, queries, options, resources)
             if metric == "euclidean" and found.report.get("precision") == "float64":

@@ -17,6 +17,8 @@ from kestrel import _native
 from kestrel.core.options import METRICS
 from kestrel.errors import InputError
 from kestrel.io import columns, inputs, named_rows
+from kestrel.io.vectors import dense
+from kestrel.runtime import local
 
 Mode = Literal["distance", "connectivity"]
 
@@ -99,42 +101,83 @@ class KNeighborsTransformer(ClassNamePrefixFeaturesOutMixin, TransformerMixin, B
         """The CSR graph, of shape (len(X), `n_samples_fit_`), from each row of `X` to its neighbours."""
         return self.kneighbors_graph(X, self.n_neighbors + (self.mode == "distance"), self.mode)
 
+    def fit_transform(self, X, y=None):
+        """The same as `fit(X).transform(X)`, but faster: the points are arranged only once."""
+        nearest = self.fit(X)._nearest(None, self.n_neighbors + (self.mode == "distance"), with_self=True)
+        return self._graph(*nearest, self.mode)
+
     def kneighbors(self, X=None, n_neighbors: int | None = None, return_distance: bool = True):
         """The distances to, and row numbers of, the fitted points nearest to each row of `X`.
 
         Both have shape (len(X), n_neighbors), nearest first. Without `X`, the queries are the fitted
         points, and none is its own neighbour.
         """
-        check_is_fitted(self)
-        k = _check_count(self.n_neighbors if n_neighbors is None else n_neighbors)
-        is_own = X is None
-        queries = self._fit_X if is_own else self._validated(named_rows.as_table(X), reset=False)
-        if k + is_own > self.n_samples_fit_:
-            raise InputError(
-                f"{k + is_own} neighbours are needed, counting each point itself, but n_samples = "
-                f"{self.n_samples_fit_}; fit more points, or lower n_neighbors"
-            )
-        rows, distances = self._index.nearest(self._input(queries), k + is_own, self._threads())
-        rows = np.frombuffer(rows, np.int64).reshape(len(queries), -1)
-        distance_type = np.float32 if queries.dtype == np.float32 else np.float64
-        distances = np.frombuffer(distances).reshape(rows.shape).astype(distance_type, copy=False)
-        if is_own:
-            is_other = rows != np.arange(len(rows))[:, None]
-            is_other[is_other.all(axis=1), -1] = False  # Earlier copies of these points crowded them out.
-            rows, distances = rows[is_other].reshape(-1, k), distances[is_other].reshape(-1, k)
+        distances, rows = self._nearest(X, self.n_neighbors if n_neighbors is None else n_neighbors)
         return (distances, rows) if return_distance else rows
 
     def kneighbors_graph(self, X=None, n_neighbors: int | None = None, mode: Mode = "connectivity"):
         """`kneighbors` as a CSR graph. Each row is nearest first, and keeps its zeros."""
         _check_mode(mode)
-        distances, rows = self.kneighbors(X, n_neighbors)
+        return self._graph(*self.kneighbors(X, n_neighbors), mode)
+
+    def radius_neighbors(self, X=None, radius: float = 1.0, return_distance: bool = True, sort_results=True):
+        """The distances to, and row numbers of, the fitted points within `radius` of each row of `X`.
+
+        Both hold an array for each row, which is always sorted nearest first. The distances are float32.
+        `X` is as for `kneighbors`.
+        """
+        found = self._within(X, radius)
+        distances, rows = np.empty(len(found), object), np.empty(len(found), object)
+        for at in range(len(found)):
+            rows[at], distances[at] = found[at]
+        return (distances, rows) if return_distance else rows
+
+    def radius_neighbors_graph(
+        self, X=None, radius: float = 1.0, mode: Mode = "connectivity", sort_results=True
+    ):
+        """`radius_neighbors` as a CSR graph, which keeps its zeros."""
+        _check_mode(mode)
+        found = self._within(X, radius)
+        return self._graph(found.distances, found.neighbor_rows, mode, found.offsets)
+
+    def _queries(self, X) -> tuple[np.ndarray, _native.Input | None]:
+        """The rows to search for, and unless they are the fitted points, the same as the engine reads them."""
+        check_is_fitted(self)
+        if X is None:
+            return self._fit_X, None
+        matrix = self._validated(named_rows.as_table(X), reset=False)
+        return matrix, self._input(matrix)
+
+    def _nearest(self, X, n_neighbors: int, with_self: bool = False) -> tuple[np.ndarray, np.ndarray]:
+        (matrix, queries), k = self._queries(X), _check_count(n_neighbors)
+        if (needed := k + (X is None and not with_self)) > self.n_samples_fit_:
+            raise InputError(
+                f"{needed} neighbours are needed, counting each point itself, but n_samples = "
+                f"{self.n_samples_fit_}; fit more points, or lower n_neighbors"
+            )
+        rows = np.empty((len(matrix), k), np.int64)
+        distances = np.empty(rows.shape, np.float32 if matrix.dtype == np.float32 else np.float64)
+        self._index.nearest(queries, k, rows, distances, self._threads(), with_self)
+        return distances, rows
+
+    def _within(self, X, radius: float):
+        from kestrel.api.radius import RadiusSearch, squared_limit
+
+        (matrix, queries), limit = self._queries(X), squared_limit(radius, self.effective_metric_)
+        asked = queries, np.arange(len(matrix)), None
+        search = RadiusSearch(self._index, np.arange(self.n_samples_fit_), *asked, limit, self._threads())
+        return search.whole(local.memory_bytes(None), None)
+
+    def _graph(self, distances: np.ndarray, rows: np.ndarray, mode: Mode, starts: np.ndarray | None = None):
+        """Without `starts`, the first two are matrices."""
+        starts = np.arange(0, rows.size + 1, rows.shape[1]) if starts is None else starts
         weights = distances if mode == "distance" else np.ones_like(distances)
         graph = sparse.csr_array if get_config().get("sparse_interface") == "sparray" else sparse.csr_matrix
-        starts = np.arange(0, rows.size + 1, rows.shape[1])
-        return graph((weights.ravel(), rows.ravel(), starts), shape=(len(rows), self.n_samples_fit_))
+        return graph((weights.ravel(), rows.ravel(), starts), shape=(len(starts) - 1, self.n_samples_fit_))
 
     def _validated(self, X, **options: bool) -> np.ndarray:
         """`X` as a matrix of its own type, so that an integer which float64 would change is seen, and refused."""
+        X = dense(X) if sparse.issparse(X) else X
         matrix = validate_data(self, X, dtype="numeric", **options)
         # A frame of mixed types has become float64 by now, so its columns of integers are checked by themselves.
         for name, dtype in _typed_columns(X):
@@ -143,7 +186,9 @@ class KNeighborsTransformer(ClassNamePrefixFeaturesOutMixin, TransformerMixin, B
         return matrix
 
     def _build_index(self) -> None:
-        self._index = _native.Index(self._input(self._fit_X), self._threads())
+        self._index = _native.Index(
+            self._input(self._fit_X), self._threads(), self.effective_metric_ == "cosine"
+        )
 
     def _input(self, points: np.ndarray) -> _native.Input:
         return inputs.from_memory(
@@ -167,6 +212,7 @@ class KNeighborsTransformer(ClassNamePrefixFeaturesOutMixin, TransformerMixin, B
     def __sklearn_tags__(self):
         tags = super().__sklearn_tags__()
         tags.transformer_tags.preserves_dtype = ["float64", "float32"]
+        tags.input_tags.sparse = True
         return tags
 
 

@@ -21,7 +21,7 @@ def register(commands) -> None:
         "input",
         nargs="+",
         metavar="INPUT",
-        help="Parquet, .npy, .fvecs or .fbin files, folders, globs, or Delta Lake or Iceberg tables; "
+        help="Parquet, CSV, Arrow, .npy, .fvecs or .fbin files, folders, globs, or Delta Lake or Iceberg tables; "
         "each a path, or an s3://, gs:// or az:// URL",
     )
     parser.add_argument("out", metavar="OUT", help="the folder to make; it appears whole or not at all")
@@ -30,6 +30,12 @@ def register(commands) -> None:
         action="append",
         metavar="INPUT",
         help="find neighbours in INPUT for these rows instead; may be repeated",
+    )
+    parser.add_argument(
+        "--radius",
+        type=float,
+        metavar="R",
+        help="list every point within this distance, and not the k nearest",
     )
     shared.add_metric_option(parser, "the distance")
     shared.add_job_options(parser)
@@ -66,11 +72,30 @@ def _run(arguments) -> None:
     for number in (signal.SIGTERM, signal.SIGHUP):
         if signal.getsignal(number) == signal.SIG_DFL:
             signal.signal(number, signal.default_int_handler)
+    if arguments.radius is not None:
+        _check_radius(arguments)
     report = _on_ray(arguments) if arguments.ray else _in_this_process(arguments)
     if warning := report.get("warning"):
         Progress().warn(warning)
     if not arguments.quiet:
-        print(f"wrote {arguments.out}\n{summary(report)}")
+        found = (
+            f"  {report['pairs']:,} pairs in {report['seconds']:.2f} s"
+            if "radius" in report
+            else summary(report)
+        )
+        print(f"wrote {arguments.out}\n{found}")
+
+
+def _check_radius(arguments) -> None:
+    from kestrel.core.options import JobOptions
+    from kestrel.errors import InputError
+
+    if not 0 <= arguments.radius < float("inf"):
+        raise InputError(f"radius is {arguments.radius}: give a finite number, 0 or more")
+    if arguments.ray or shared.job_options(arguments) != JobOptions():
+        raise InputError(
+            "--radius runs in one process, without a plan; leave out --ray, --k and the other job options"
+        )
 
 
 def _on_ray(arguments) -> dict:
@@ -135,15 +160,20 @@ def _in_this_process(arguments) -> dict:
     # The rows of a result are the queries', if there are any, and so are its kept columns.
     keep = [] if arguments.queries else arguments.keep
     with (
-        copies.of_inputs(arguments.input, columns, keep) as paths,
+        copies.of_inputs(arguments.input, columns, keep, arguments.keep) as paths,
         copies.of_inputs(arguments.queries or [], columns, arguments.keep) as query_paths,
         staging.staged_folder(arguments.out, arguments.fsync) as folder,
         Progress(arguments.quiet) as progress,
     ):
-        points, kept, *_ = shared.open_input(arguments, paths, keep)
-        queries = None
-        if query_paths:
-            queries, kept, *_ = shared.open_input(arguments, query_paths, arguments.keep)
+        base = shared.open_input(arguments, paths, keep)
+        asked = shared.open_input(arguments, query_paths, arguments.keep) if query_paths else None
+        if arguments.radius is not None:
+            from kestrel.cli.radius import write_pairs
+
+            return write_pairs(arguments, base, asked, folder, progress)
+        points, kept, queries = base.points, base.kept, None
+        if asked:
+            queries, kept, *_ = asked.matched_to(base.features, "INPUT", "--queries")
         return local.run_job(
             points,
             folder,

@@ -7,7 +7,8 @@ from dataclasses import dataclass
 
 from kestrel.errors import InputError
 
-K_MAX = 1000
+#: The exchange counts up to 8 k + 16 candidates of a point in 16 bits.
+K_MAX = 8000
 REGIONS_MAX = 100_000
 SEGMENTS_MAX = 1024
 PARTS_MAX = 64

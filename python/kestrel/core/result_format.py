@@ -9,15 +9,28 @@ REPORT_NAME = "_report.json"
 ENGINE_ID_TYPE = "uint64"
 
 
+def require_same_dim(query_dim: int, point_dim: int) -> None:
+    """Raises `InputError` unless the queries can be compared with the points."""
+    if query_dim != point_dim:
+        raise InputError(
+            f"the queries have {query_dim} dimensions, and the points {point_dim}; give both the same"
+        )
+
+
 def joint_id_type(points, queries, options: JobOptions) -> str:
     """The type of the ids in the result of a job with queries. Raises `InputError` if there can be no such job."""
-    if queries.dim != points.dim:
-        raise InputError(
-            f"the queries have {queries.dim} dimensions, and the points {points.dim}; give both the same"
-        )
+    require_same_dim(queries.dim, points.dim)
     if options.scores:
         raise InputError("outlier scores compare points with each other; leave out the scores or the queries")
     return _native.common_id_type([points.id_type, queries.id_type])
+
+
+def require_k_nearest(name: str, report: dict) -> None:
+    """Raises `InputError` for a result of `knn --radius`, whose lists have no one length."""
+    if "radius" in report:
+        raise InputError(
+            f"{name} was made with --radius, and this reads only lists of k; read its files as Parquet"
+        )
 
 
 def id_type_of(report: dict) -> str:

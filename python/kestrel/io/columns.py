@@ -2,13 +2,19 @@
 
 import re
 from collections.abc import Container, Iterable, Sequence
+from typing import TYPE_CHECKING
 
 from kestrel.errors import InputError
+
+if TYPE_CHECKING:
+    import pyarrow as pa
 
 #: The `id_column` that asks for the rows to be numbered, even if a column is called `id`.
 NO_IDS = "none"
 #: Rows are numbered if a table lacks an `id_column` of these. Any other must exist. The engine's reader knows them too.
 OPTIONAL_IDS = ("id", NO_IDS)
+#: Tells a column that was made of a pandas index from one that only shares the index's name.
+MADE_INDEX = {b"kestrel": b"index"}
 #: The names that pandas, Polars, Dask and R make up for an index that was saved without one.
 _SAVED_INDEX = re.compile(r"__index_level_\d+__|__null_dask_index__|unnamed(: ?|_)0([._]\d+)?|\.\.\.1|")
 #: The names of things that get numbered. They tell `userid` from `paid`, and `card_number` from `atomic_number`.
@@ -56,6 +62,46 @@ def find(name: str, among: Iterable[str], owner: str, asked: Iterable[str] = ())
             f"{owner} may have column {name!r} as {found[0]!r} or {found[1]!r}; name the right one, or rename them"
         )
     return found[0] if found else name
+
+
+def named(vector_column: str | Sequence[str | int]) -> list[str]:
+    """The names in a `vector_column`."""
+    return vector_column.split(",") if isinstance(vector_column, str) else list(map(str, vector_column))
+
+
+def holds_vectors(field: "pa.Field") -> bool:
+    """Whether this is the column that the default `vector_column` stands for."""
+    return field.name == "vector" or (fold(field.name) == "vector" and _is_nested(field.type))
+
+
+def of_vectors(
+    schema: "pa.Schema", id_column: str, vector_column: str | Sequence[str | int], kept: Sequence[str] = ()
+) -> str | list[str]:
+    """A table's name for its column of lists, or else its names for the features. Those `kept` are none unless they are named."""
+    import pyarrow as pa
+
+    types = dict(zip(own := schema.names, schema.types, strict=True))
+    if isinstance(vector_column, str) and vector_column in types:
+        return vector_column
+    asked = named(vector_column)
+    names = [find(name, own, "the input", [*asked, id_column]) for name in asked]
+    if len(names) == 1 and names[0] in types and _is_nested(types[names[0]]):
+        return names[0]
+    if vector_column != "vector":
+        return names[0] if isinstance(vector_column, str) and len(names) == 1 else names
+    # pandas stores a frame's index as further columns. Floats under a blank heading are more likely a feature.
+    others = [id_column, *kept, *(schema.pandas_metadata or {}).get("index_columns", [])]
+    others += [field.name for field in schema if field.metadata == MADE_INDEX]
+    floats = {name for name, kind in types.items() if pa.types.is_floating(kind)}
+    others += [name for name in types if is_saved_index(name) and name not in floats]
+    names = [name for name in own if name not in others]
+    remedy = "drop it, name it in id_column or keep, or list all the features in vector_column"
+    refuse_ids_among(names, floats, remedy)
+    return names
+
+
+def _is_nested(kind: "pa.DataType") -> bool:
+    return hasattr(kind, "value_type") or kind.num_fields > 0
 
 
 def is_saved_index(name: str) -> bool:

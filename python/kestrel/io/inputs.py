@@ -11,9 +11,10 @@ from kestrel.errors import InputError
 from kestrel.io import columns, named_rows
 from kestrel.io.lake import copies
 from kestrel.io.source import Reading, Source, keeps_any, open_files
+from kestrel.io.vectors import as_lists, dense
 
-#: Tells a column that was made of a pandas index from one that only shares the index's name.
-_MADE_INDEX = {b"kestrel": b"index"}
+#: The engine widens these as it reads them, so that no copy of the whole matrix is made.
+_NARROW_TYPES = ("int8", "uint8", "float16")
 
 
 @contextlib.contextmanager
@@ -41,7 +42,7 @@ def opened(
         if ids is not None:
             raise InputError("files carry their own ids; leave `ids` out")
         reading = Reading(id_column, _joined(vector_column), round_float64, metric)
-        with copies.of_inputs(paths, reading[:2], keep) as local_paths:
+        with copies.of_inputs(paths, reading[:2], keep, leave_out) as local_paths:
             if len(local_paths) > len(paths):  # A glob or a bucket's folder has been listed.
                 reading = reading._replace(trusted_order="none")
             yield open_files(local_paths, reading, keep)
@@ -84,9 +85,9 @@ def _in_memory(points, ids, keep, options: dict, leave_out=()) -> Source:
         if vector_column == "vector":
             # Without that column, every one that is not kept is a feature.
             others = {_find(table, name) for name in [*keep, *leave_out]} - {own_id}
-            others -= {field.name for field in table.schema if _holds_vectors(field)}
+            others -= {field.name for field in table.schema if columns.holds_vectors(field)}
             points = table.select([at for at, name in enumerate(table.column_names) if name not in others])
-        chosen = _vector_columns(points, own_id, vector_column)
+        chosen = columns.of_vectors(points.schema, own_id, vector_column)
         features = () if isinstance(chosen, str) else tuple(chosen)
     else:
         table = _with_indexes(pa.table(keep)) if hasattr(keep, "iloc") else pa.table(keep)
@@ -105,12 +106,6 @@ def _in_memory(points, ids, keep, options: dict, leave_out=()) -> Source:
         return _in_memory(table, given_ids, keep, options | {"vector_column": names})
 
     return Source(source, kept, is_numbered, lambda: was_numbered, features, with_features, matrix=matrix)
-
-
-def _holds_vectors(field) -> bool:
-    return field.name == "vector" or (
-        columns.fold(field.name) == "vector" and hasattr(field.type, "value_type")
-    )
 
 
 def _joined(vector_column) -> str:
@@ -152,13 +147,13 @@ def from_memory(
     """A contiguous float matrix is borrowed, and must not change while the input is in use. Without `ids`, a matrix's rows are numbered from 0."""
     matrix, ids = to_arrays(points, ids, id_column, vector_column, round_float64)
     values = matrix.reshape(-1).view(np.uint8)
-    return Input.from_memory(values, matrix.shape[1], matrix.dtype == np.float64, ids, round_float64, metric)
+    return Input.from_memory(values, matrix.shape[1], matrix.dtype.name, ids, round_float64, metric)
 
 
 def to_arrays(
     points, ids=None, id_column="id", vector_column="vector", may_round=False
 ) -> tuple[np.ndarray, tuple | None]:
-    """A matrix of floats, and any ids as uint64 together with the name of the type that they came in."""
+    """A matrix of floats or bytes, and any ids as uint64 together with the name of the type that they came in."""
     if _is_arrow(points):
         points, ids = _from_arrow(points, ids, id_column, vector_column, may_round)
     matrix = _float_matrix(points, may_round)
@@ -166,6 +161,10 @@ def to_arrays(
 
 
 def _float_matrix(points, may_round: bool) -> np.ndarray:
+    if hasattr(points, "toarray"):
+        points = dense(points)
+    elif isinstance(points, np.ndarray) and points.dtype == object and points.ndim == 1:
+        points = list(points)  # An array in each row, as a column of pandas holds them.
     try:
         matrix = np.asarray(points)
     except ValueError:
@@ -174,10 +173,6 @@ def _float_matrix(points, may_round: bool) -> np.ndarray:
         raise InputError(
             f"NumPy cannot read a {_name(points)} ({error}); give float32 in main memory"
         ) from None
-    if hasattr(points, "toarray"):
-        raise InputError(
-            f"the input is a sparse {_name(points)}; make it dense with .toarray(), or reduce it first"
-        )
     if matrix.ndim == 0:
         raise InputError(f"the input is a {_name(points)}; give a matrix, an Arrow table or stream, or paths")
     if matrix.dtype.name == "bfloat16":
@@ -198,6 +193,8 @@ def _float_matrix(points, may_round: bool) -> np.ndarray:
         matrix = floats
     if matrix.dtype.kind not in "bfiu" or matrix.dtype.itemsize > 8:
         raise InputError(f"the input holds {matrix.dtype}; cast it to float32")
+    if matrix.dtype.name in _NARROW_TYPES:
+        return np.ascontiguousarray(matrix, matrix.dtype.name)
     return np.ascontiguousarray(matrix, np.float32 if np.can_cast(matrix.dtype, np.float32) else np.float64)
 
 
@@ -255,7 +252,7 @@ def _with_indexes(table):
 
     for name, values in range_indexes(table.schema).items():
         if name not in table.column_names:
-            field = pa.field(name, pa.int64(), metadata=_MADE_INDEX)
+            field = pa.field(name, pa.int64(), metadata=columns.MADE_INDEX)
             table = table.append_column(field, [np.arange(values.start, values.stop, values.step)])
     return table
 
@@ -302,8 +299,8 @@ def _from_arrow(source, ids, id_column: str, vector_column, may_round: bool):
             raise InputError(
                 f"column {id_column!r} holds the ids, but is {ids.type}; cast it to integers, or drop it"
             )
-    if isinstance(names := _vector_columns(table, id_column, vector_column), str):
-        return _matrix_of_lists(column(names, "vector"), names), ids
+    if isinstance(names := columns.of_vectors(table.schema, id_column, vector_column), str):
+        return _matrix_of_lists(as_lists(column(names, "vector")), names), ids
     return _matrix_of_features([(name, column(name, "vector")) for name in names], may_round), ids
 
 
@@ -311,37 +308,9 @@ def _find(table, name: str, asked=()) -> str:
     return columns.find(name, table.column_names, "the input", asked)
 
 
-def _named(vector_column) -> list[str]:
-    return vector_column.split(",") if isinstance(vector_column, str) else list(map(str, vector_column))
-
-
 def _own_id(table, id_column: str, vector_column) -> str:
     """The table's spelling of `id_column`. A column that the caller named as a feature is not taken for it."""
-    return _find(table, id_column, _named(vector_column))
-
-
-def _vector_columns(table, id_column: str, vector_column) -> str | list[str]:
-    """The table's name for its column of lists, or else its names for the features."""
-    import pyarrow as pa
-
-    types = dict(zip(table.column_names, table.schema.types, strict=True))
-    if isinstance(vector_column, str) and vector_column in types:
-        return vector_column
-    asked = _named(vector_column)
-    names = [_find(table, name, [*asked, id_column]) for name in asked]
-    if len(names) == 1 and hasattr(types.get(names[0]), "value_type"):
-        return names[0]
-    if vector_column != "vector":
-        return names[0] if isinstance(vector_column, str) and len(names) == 1 else names
-    # pandas stores a frame's index as further columns. Floats under a blank heading are more likely a feature.
-    index = (table.schema.pandas_metadata or {}).get("index_columns", [])
-    index += [field.name for field in table.schema if field.metadata == _MADE_INDEX]
-    floats = {name for name, kind in types.items() if pa.types.is_floating(kind)}
-    index += [name for name in types if columns.is_saved_index(name) and name not in floats]
-    names = [name for name in table.column_names if name != id_column and name not in index]
-    remedy = "drop it, name it in id_column or keep, or list all the features in vector_column"
-    columns.refuse_ids_among(names, floats, remedy)
-    return names
+    return _find(table, id_column, columns.named(vector_column))
 
 
 def _matrix_of_features(features: list[tuple], may_round: bool) -> np.ndarray:

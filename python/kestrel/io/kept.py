@@ -197,8 +197,10 @@ def _halved(table: pa.Table, size: int) -> Iterator[pa.Table]:
 
 
 def is_key(id_type: pa.DataType) -> bool:
-    """Whether ids of this type are strings, bytes or UUIDs."""
+    """Whether ids of this type are strings, bytes, UUIDs or whole decimals, which may have more than 64 bits."""
     plain = _plain_type(id_type)
+    if pa.types.is_decimal(plain):
+        return plain.scale == 0
     return plain in (pa.string(), pa.binary(), pa.uuid()) or pa.types.is_fixed_size_binary(plain)
 
 

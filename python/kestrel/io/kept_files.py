@@ -31,13 +31,13 @@ def with_keys(digest: str, columns: "KeptColumns | None") -> str:
         return digest
     import numpy as np
     import pyarrow as pa
-    import pyarrow.compute as pc
+
+    from kestrel.io.keys import as_bytes
 
     # Two hashes, so that neither depends on where the pieces end.
     lengths, values = hashlib.sha256(digest.encode()), hashlib.sha256()
     for piece in columns.pieces():
-        keys = piece[columns.key].combine_chunks()
-        keys = pc.fill_null(getattr(keys, "storage", keys).cast(pa.binary()), b"")
+        keys = as_bytes(piece[columns.key].combine_chunks()).cast(pa.binary())
         offsets = np.frombuffer(keys.buffers()[1], np.int32)[keys.offset :][: len(keys) + 1]
         lengths.update(np.diff(offsets))
         values.update(keys.buffers()[2][offsets[0] : offsets[-1]])

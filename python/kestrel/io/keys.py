@@ -54,9 +54,15 @@ def _plain(keys: pa.Array) -> pa.Array:
     return keys.cast(plain[keys.type]) if keys.type in list(plain) else keys
 
 
+def as_bytes(keys: pa.Array) -> pa.Array:
+    """The keys as large binaries. A decimal is its digits, and a null is empty."""
+    keys = keys.cast(pa.large_string()) if pa.types.is_decimal(keys.type) else getattr(keys, "storage", keys)
+    return keys.cast(pa.large_binary()).fill_null(b"")
+
+
 def hashes(keys: pa.Array) -> np.ndarray:
     """A uint64 for each key. A null counts as empty."""
-    keys = getattr(keys, "storage", keys).cast(pa.large_binary()).fill_null(b"")
+    keys = as_bytes(keys)
     _, offsets, data = keys.buffers()
     offsets = np.frombuffer(offsets, np.int64, len(keys) + 1, 8 * keys.offset)
     return np.frombuffer(_native.hash_keys(np.frombuffer(data or b"", np.uint8), offsets), np.uint64)

@@ -6,7 +6,7 @@ from typing import TYPE_CHECKING, NamedTuple
 
 from kestrel._native import Input
 from kestrel.errors import InputError
-from kestrel.io import columns, file_order
+from kestrel.io import columns, conversion, file_order
 from kestrel.io.lake import listing, store
 from kestrel.io.lake.contents import Contents
 
@@ -83,6 +83,8 @@ def open_files(
     # The engine words what is wrong with a file that cannot be read.
     contents = Contents(filter(None, (store.head(file) for file in files if os.access(file, os.R_OK))))
     id_column, vector_column, round_float64, metric, trusted_order = reading
+    if vector_column == "vector":
+        vector_column = conversion.vector_column_of(paths, vector_column)
     points = Input.open(
         files, id_column, vector_column, round_float64, first_id, metric, check_more, contents.blocks
     )

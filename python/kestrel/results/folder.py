@@ -9,7 +9,7 @@ import numpy as np
 import pyarrow as pa
 
 from kestrel.core.parallel import in_parallel
-from kestrel.core.result_format import REPORT_NAME
+from kestrel.core.result_format import REPORT_NAME, require_k_nearest
 from kestrel.errors import InputError, NotFoundError, WrongResultError
 from kestrel.io.lake import integrity, manifest, store
 from kestrel.results.conditions import Where
@@ -113,6 +113,7 @@ class FolderResult(Questions):
         self.report: dict = manifest.read_report(url)
         if self.report is None:
             raise NotFoundError(f"{folder} has no {REPORT_NAME}; name a folder that `knn` or `export` wrote")
+        require_k_nearest(str(folder), self.report)
         if "slice" in self.report:
             raise InputError(f"{folder} is only slice {self.report['slice']} of a result; ask its job")
         if absent := [name for name in ("points", "k", "scores") if name not in self.report]:

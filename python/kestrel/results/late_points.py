@@ -17,7 +17,6 @@ from kestrel.io import inputs
 from kestrel.io.kept import joinable
 from kestrel.results import ranking
 from kestrel.results.explanation import measures_of
-from kestrel.results.id_set import IdSet
 from kestrel.results.reader import RowReader
 
 #: The most neighbours, of all new points together, whose rows are looked up. For more, a new job is quicker.
@@ -124,11 +123,12 @@ def _nearest(shards: Iterable[pa.Table], queries: np.ndarray, k: int) -> tuple[n
 
 def _search(ids: np.ndarray, vectors: np.ndarray, queries: np.ndarray, k: int) -> np.ndarray:
     """The rows of each query's first `k` vectors."""
-    index = _native.Index(inputs.from_memory(vectors, ids), 1)
-    found, places = np.unique(
-        np.frombuffer(index.nearest(inputs.from_memory(queries), k, 1)[0], np.uint64), return_inverse=True
-    )
-    return IdSet(found).find(ids)[0][places].reshape(-1, k)
+    ranks = np.empty(len(ids), np.uint32)
+    ranks[np.argsort(ids)] = np.arange(len(ids))
+    rows, distances = np.empty((len(queries), k), np.int64), np.empty((len(queries), k), np.float32)
+    index = _native.Index(inputs.from_memory(vectors), 1, ranks=ranks)
+    index.nearest(inputs.from_memory(queries), k, rows, distances, 1)
+    return rows
 
 
 def _scale_of(result: RowReader) -> np.ndarray:

@@ -22,6 +22,25 @@ MEMORY_MIN = 64 << 20
 THREADS_MAX = 4096
 
 
+def thread_count(threads: int | None) -> int:
+    """The user's number of threads, checked, or else one for each core."""
+    threads = _native.usable_cores() if threads is None else whole_number("threads", threads)
+    if not 1 <= threads <= THREADS_MAX:
+        raise InputError(f"threads is {threads}: choose from 1 to {THREADS_MAX}")
+    return threads
+
+
+def memory_bytes(memory: int | str | None) -> int:
+    """The user's limit on memory, checked, or else half of the machine's."""
+    memory = units.parse_bytes(memory) if isinstance(memory, str) else memory
+    memory = usable_memory() // 2 if memory is None else whole_number("memory", memory)
+    if memory < MEMORY_MIN:
+        raise InputError(
+            f"memory is {units.format_bytes(memory)}: allow {units.format_bytes(MEMORY_MIN)} or more"
+        )
+    return memory
+
+
 def run_job(
     points: _native.Input,
     folder: Path,
@@ -30,7 +49,7 @@ def run_job(
     queries: _native.Input | None = None,
     arrays: tuple | None = None,
     threads: int | None = None,
-    memory: int | None = None,
+    memory: int | str | None = None,
     shard_rows: int | None = None,
     kept: "KeptColumns | None" = None,
     observe: Callable[[dict], None] = lambda event: None,
@@ -45,15 +64,7 @@ def run_job(
     If float32 would have changed any, the report's `precision` says "float64".
     Raises `InputError` if an input's files have changed since it was opened.
     """
-    threads = _native.usable_cores() if threads is None else whole_number("threads", threads)
-    is_memory_default = memory is None
-    memory = usable_memory() // 2 if is_memory_default else whole_number("memory", memory)
-    if not 1 <= threads <= THREADS_MAX:
-        raise InputError(f"threads is {threads}: choose from 1 to {THREADS_MAX}")
-    if memory < MEMORY_MIN:
-        raise InputError(
-            f"memory is {units.format_bytes(memory)}: allow {units.format_bytes(MEMORY_MIN)} or more"
-        )
+    threads, is_memory_default, memory = thread_count(threads), memory is None, memory_bytes(memory)
     given = points, queries
     points, queries = points.unrounded(), queries and queries.unrounded()
     id_type = points.id_type if queries is None else joint_id_type(points, queries, options)

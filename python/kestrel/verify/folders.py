@@ -17,11 +17,12 @@ import pyarrow.parquet as pq
 
 from kestrel.core.options import SCORINGS
 from kestrel.errors import InputError, NotFoundError, WrongResultError
-from kestrel.io import file_order, kept_files, keys
+from kestrel.io import conversion, file_order, kept_files, keys
 from kestrel.io.columns import OPTIONAL_IDS, find, in_order_of
 from kestrel.io.kept import KEY_NAME, RESERVED_NAMES, is_key
 from kestrel.io.lake.listing import MATRIX_SUFFIXES, RAW_TYPES, SUFFIXES, local_files, partition_values
 from kestrel.io.source import Reading, open_files
+from kestrel.io.vectors import as_lists
 from kestrel.verify.brute_force import unit_vectors
 from kestrel.verify.check import Effort, Verdict, check, spread_on_threads
 from kestrel.verify.kept import check_kept
@@ -153,8 +154,8 @@ class _Prepared:
 
 def _values(batch: pa.RecordBatch) -> list[np.ndarray]:
     """The vectors as one matrix, or as one for each feature's column, in the types that the file has."""
-    if batch.num_columns == 2:
-        return [vectors_of(batch)]
+    if batch.num_columns == 2 and pa.types.is_nested((lists := as_lists(batch.column(1))).type):
+        return [vectors_of(batch.set_column(1, "vector", lists))]
     return [column.to_numpy(zero_copy_only=False)[:, None] for column in batch.columns[1:]]
 
 
@@ -209,12 +210,10 @@ def check_folder(
             f"{out} was made {'with queries; give the same' if claims.has_queries else 'without queries; leave out'} --queries"
         )
     claims = dataclasses.replace(claims, has_queries=bool(queries))
-    if "," in columns[1]:
-        features = in_order_of(
-            report.get("features", ()), columns[1].split(","), "the result", "--vector-column"
-        )
-        columns = columns[0], ",".join(features)
-    points, asked = (_pieces(paths, list(columns)) for paths in files)
+    asked_columns, columns = columns, _columns_of(inputs, columns, report.get("features", ()))
+    features = columns[1].split(",") if "," in columns[1] else ()
+    points = _pieces(files[0], list(columns))
+    asked = _pieces(files[1], _columns_of(queries, asked_columns, features))
     for paths, given, pieces in zip(files, (inputs, queries), (points, asked), strict=True):
         # Each batch is numbered by itself, so only the order within one matters.
         if len(report.get("batches", ())) < 2:
@@ -251,6 +250,16 @@ def check_folder(
         with tempfile.TemporaryDirectory(prefix="kestrel-") as folder:
             check_links(results, verdict.k, verdict.scoring, claims.metric, spread, LocalScratch(folder))
     return dataclasses.replace(verdict, kept=tuple(names))
+
+
+def _columns_of(
+    paths: Sequence[str | os.PathLike], columns: Sequence[str], known: Sequence[str]
+) -> list[str]:
+    """An input's columns of ids and of vectors, with any features in the order that is `known`."""
+    vectors = conversion.vector_column_of(paths, columns[1])
+    if "," in vectors:
+        vectors = ",".join(in_order_of(known, vectors.split(","), "the result", "--vector-column"))
+    return [columns[0], vectors]
 
 
 def kept_names(out: str | os.PathLike) -> list[str]:

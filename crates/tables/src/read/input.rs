@@ -25,6 +25,8 @@ use float64::Float64Values;
 
 /// 512k rows of 24 dimensions.
 const SHARD_BYTES_MAX: usize = (8 + 4 * 24) << 19;
+/// A thread reads so many values of a matrix in memory at a time, which stay in its cache.
+const MEMORY_PIECE_VALUES: usize = 1 << 16;
 
 /// Files or an array, as one sequence of rows.
 /// Opening checks what headers and footers can show. Each read checks the rows that it returns, and that
@@ -70,8 +72,10 @@ impl Source {
             ([0x89, b'H', b'D', b'F', ..], _) => return Err(Problem::Format("an HDF5 file")),
             ([b'P', b'K', 3, 4, ..], _) => return Err(Problem::Format("a zip archive, such as .npz or .pt")),
             ([0x1f, 0x8b, ..], _) => return Err(Problem::Format("compressed with gzip")),
-            (b"ARROW1", _) => return Err(Problem::Format("an Arrow or Feather file")),
-            (_, "csv" | "tsv" | "txt" | "json" | "jsonl") => return Err(Problem::Format("a text file")),
+            (b"ARROW1", _) => {
+                return Err(Problem::Format("an Arrow file that is not named .arrow or .feather"));
+            }
+            (_, "txt" | "json" | "jsonl") => return Err(Problem::Format("a text file")),
             (_, "ivecs" | "ibin") => return Err(Problem::Format("a file of neighbours' numbers")),
             (_, "safetensors") => return Err(Problem::Format("a safetensors file")),
             _ => Self::Table(Table::open(Origin::File(file.clone()), options)?),
@@ -241,6 +245,29 @@ impl Input {
             }
         }
         Ok(points)
+    }
+
+    /// As [`Self::read`], in pieces on the current rayon pool. An error is still that of the first bad row.
+    pub fn read_in_parallel(&self, rows: Range<u64>) -> Result<Points, TableError> {
+        let (dim, count) = (self.dim, (rows.end - rows.start) as usize);
+        // A file is read in larger pieces, since each must find its place in a page.
+        let piece_rows = if self.pins.is_empty() {
+            MEMORY_PIECE_VALUES.div_ceil(dim)
+        } else {
+            self.shard_rows_max() as usize / 8
+        };
+        if count <= piece_rows {
+            return self.read(rows);
+        }
+        let mut points = Points { dim, ids: vec![0; count], coords: vec![0.0; count * dim] };
+        let pieces =
+            points.ids.par_chunks_mut(piece_rows).zip(points.coords.par_chunks_mut(piece_rows * dim));
+        let failure = pieces.enumerate().find_map_first(|(number, (ids, coords))| {
+            let start = rows.start + (number * piece_rows) as u64;
+            let piece = self.read(start..start + ids.len() as u64);
+            piece.map(|piece| (ids.copy_from_slice(&piece.ids), coords.copy_from_slice(&piece.coords))).err()
+        });
+        failure.map_or(Ok(points), Err)
     }
 
     /// The ids of some rows, without reading any vector.

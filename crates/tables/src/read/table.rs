@@ -61,6 +61,8 @@ struct Group {
     ids: Option<ColumnChunkMetaData>,
     /// One for each of the table's `elements`.
     vectors: Vec<ColumnChunkMetaData>,
+    /// For Spark ML's vectors, the field that is 1 where a row is dense.
+    spark_types: Option<ColumnChunkMetaData>,
 }
 
 impl Table {
@@ -86,11 +88,22 @@ impl Table {
             }
         };
         let names = &options.vector_column;
-        let has_lists = !names.contains(',') || only_leaf(schema, "vector", names).is_ok();
+        let is_one_column = !names.contains(',') || only_leaf(schema, "vector", names).is_ok();
+        let column = spelling(schema, "vector", names, &asked)?;
+        let spark = spark_leaves(schema, column);
+        // A flat column that the user has named is the only feature.
+        let is_feature =
+            |leaf: usize| names != "vector" && element_of_feature(&schema.column(leaf)).is_some();
+        let has_lists = is_one_column
+            && !only_leaf(schema, "vector", column).is_ok_and(|leaf| leaf.is_some_and(is_feature));
         let leaf = |name: &str| {
             let name = spelling(schema, "vector", name, &asked)?;
-            let leaf = only_leaf(schema, "vector", name)?;
-            let element = if has_lists { element_of_list } else { element_of_feature };
+            let leaf = only_leaf(schema, "vector", name)?.or(spark.map(|[_, values]| values));
+            let element = match spark {
+                Some(_) => float_type,
+                None if has_lists => element_of_list,
+                None => element_of_feature,
+            };
             let problem = if has_lists { Problem::VectorType } else { Problem::FeatureType };
             leaf.and_then(|leaf| Some((leaf, element(&schema.column(leaf))?)))
                 .ok_or_else(|| problem(name.into()))
@@ -106,13 +119,28 @@ impl Table {
                 ids.map(|ids| group.column(ids).clone()),
                 vectors.iter().map(|&leaf| group.column(leaf).clone()).collect(),
             );
-            groups.push(Group { rows: rows..rows + u64::from(count), ids, vectors });
+            let spark_types = spark.map(|[types, _]| group.column(types).clone());
+            groups.push(Group { rows: rows..rows + u64::from(count), ids, vectors, spark_types });
             rows += u64::from(count);
         }
         if i64::try_from(rows) != Ok(metadata.file_metadata().num_rows()) {
             return Err(Problem::damaged("its row groups do not add up"));
         }
-        Ok(Self { origin, groups, id_type, id_source, elements, has_lists })
+        let table = Self { origin, groups, id_type, id_source, elements, has_lists };
+        table.groups.iter().try_for_each(|group| table.refuse_sparse(group))?;
+        Ok(table)
+    }
+
+    /// The values of Spark ML's sparse vectors could pass for short dense ones.
+    fn refuse_sparse(&self, group: &Group) -> Result<(), Problem> {
+        let Some(types) = &group.spark_types else { return Ok(()) };
+        let mut rows = group.rows.clone();
+        let checked = self.column(group, types, 1).read(0..rows.end - rows.start, &mut |bytes| {
+            let mut types = bytes.as_chunks().0.iter().zip(&mut rows);
+            let sparse = types.find(|&(&bytes, _)| i32::from_le_bytes(bytes) != 1);
+            sparse.map_or(Ok(()), |(_, row)| Err(Problem::SparseVector(row)))
+        });
+        checked.map_err(null_in_vector)
     }
 
     pub fn rows(&self) -> u64 {
@@ -130,7 +158,7 @@ impl Table {
             }
         }
         let chunk = match &self.groups.first().ok_or(Problem::NoRows)?.vectors[..] {
-            [chunk] => chunk,
+            [chunk] if self.has_lists => chunk,
             chunks if chunks.len() <= DIM_MAX => return Ok(chunks.len()),
             chunks => return Err(Problem::Dimension(chunks.len() as u64)),
         };
@@ -184,10 +212,7 @@ impl Table {
             points.coords.resize(points.len() * dim, 0.0);
             for at in 0..dim {
                 axis.coords.clear();
-                read(at, &mut axis).map_err(|problem| match problem {
-                    Problem::NullId(row) => Problem::NullVector(row),
-                    other => other,
-                })?;
+                read(at, &mut axis).map_err(null_in_vector)?;
                 let rows = points.coords[first * dim..].chunks_exact_mut(dim);
                 rows.zip(&axis.coords).for_each(|(row, &value)| row[at] = value);
             }
@@ -232,6 +257,27 @@ impl Table {
     }
 }
 
+/// A flat column blames a null on the ids, unless it is told that it is part of the vectors.
+fn null_in_vector(problem: Problem) -> Problem {
+    match problem {
+        Problem::NullId(row) => Problem::NullVector(row),
+        other => other,
+    }
+}
+
+/// The leaves `type` and `values` of the top-level column `name`, if it has the form of Spark ML's vectors.
+fn spark_leaves(schema: &SchemaDescriptor, name: &str) -> Option<[usize; 2]> {
+    let is_under = |&leaf: &usize| schema.get_column_root(leaf).name() == name;
+    let leaves: [usize; 4] = Vec::from_iter((0..schema.num_columns()).filter(is_under)).try_into().ok()?;
+    let fields = [("type", 0), ("size", 0), ("indices", 1), ("values", 1)];
+    let is_spark = leaves.iter().zip(fields).all(|(&leaf, (field, lists))| {
+        let column = schema.column(leaf);
+        column.path().parts()[1] == field && column.max_rep_level() == lists
+    });
+    (is_spark && schema.column(leaves[0]).physical_type() == Physical::INT32)
+        .then_some([leaves[0], leaves[3]])
+}
+
 /// The file's own spelling of `name`, or `name` if it has none. The rule is that of `kestrel.io.columns.find`:
 /// the exact name wins, and else letter case and outer spaces do not count, unless they tell two `asked` names apart.
 fn spelling<'a>(
@@ -269,9 +315,12 @@ fn only_leaf(schema: &SchemaDescriptor, role: &'static str, name: &str) -> Resul
     Ok(leaves.next().is_none().then_some(leaf))
 }
 
-/// Whether it is a flat column of strings, bytes or UUIDs. Decimals and halves are stored as bytes too.
+/// Whether it is a flat column of strings, bytes, UUIDs or whole decimals. Halves are stored as bytes too.
 fn is_key(column: &ColumnDescriptor) -> bool {
     let is_flat = column.path().parts().len() == 1 && column.max_rep_level() == 0;
+    if column.converted_type() == ConvertedType::DECIMAL {
+        return is_flat && column.type_scale() == 0;
+    }
     is_flat
         && matches!(column.physical_type(), Physical::BYTE_ARRAY | Physical::FIXED_LEN_BYTE_ARRAY)
         && matches!(column.logical_type_ref(), None | Some(LogicalType::String | LogicalType::Uuid))

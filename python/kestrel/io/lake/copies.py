@@ -13,8 +13,9 @@ from pathlib import Path
 from typing import TYPE_CHECKING
 
 from kestrel.core.parallel import in_parallel
-from kestrel.core.result_format import REPORT_NAME
+from kestrel.core.result_format import REPORT_NAME, require_k_nearest
 from kestrel.errors import InputError, NotFoundError, WrongResultError
+from kestrel.io import conversion
 from kestrel.io.file_order import TableFile
 from kestrel.io.lake import integrity, listing, manifest, store
 from kestrel.io.lake.contents import Contents
@@ -27,14 +28,18 @@ _COPY_BYTES = 16 << 20
 
 @contextlib.contextmanager
 def of_inputs(
-    paths: Sequence[str | os.PathLike], columns: Sequence[str], keep: Sequence[str] = ()
+    paths: Sequence[str | os.PathLike],
+    columns: Sequence[str],
+    keep: Sequence[str] = (),
+    leave_out: Sequence[str] = (),
 ) -> Iterator[list[str | os.PathLike]]:
     """`paths` as plain local files and folders. What is remote, or a table, is copied to the temporary folder.
 
     An input is read several times, and must not change in between. Errors name the originals, not the copies.
     A table's copy has only the `columns` of ids and vectors, and those to `keep`.
+    So has that of a CSV or Arrow file, which becomes Parquet. `leave_out` names further columns that are none of its features.
     """
-    if all(map(_is_plain, paths)):
+    if all(map(_is_plain, paths)) and not any(map(conversion.is_needed, paths)):
         yield list(paths)
         return
     from kestrel.io.lake import pinning
@@ -46,8 +51,15 @@ def of_inputs(
             _copy_input(pinned, columns, keep, Path(spool, str(number))) if pinned else [path]
             for number, (path, pinned) in enumerate(zip(paths, pins, strict=True))
         ]
+
+        def readable(path: str | os.PathLike) -> str | os.PathLike:
+            if not conversion.is_needed(path):
+                return path
+            target = Path(f"{spool}/{len(paths)}{os.path.realpath(path)}")
+            return conversion.to_parquet(os.fspath(path), target, columns, [*keep, *leave_out])
+
         try:
-            yield [copy for each in copies for copy in each]
+            yield [readable(copy) for each in copies for copy in each]
         except (InputError, NotFoundError) as error:
             text = re.sub(rf"{re.escape(spool)}/\d+/(\w+:)/", r"\1//", str(error))
             raise type(error)(re.sub(rf"{re.escape(spool)}/\d+", "", text)) from None
@@ -62,6 +74,7 @@ def of_result(path: str) -> Iterator[str]:
     url = store.locate(path)
     is_plain = not store.is_url(url) and not glob.glob("run-*.parquet", root_dir=url)
     report = manifest.read_report(url)
+    require_k_nearest(url, report or {})
     if not (files := manifest.result_files(url, report)) and not is_plain:
         if report:
             integrity.require_rows(url, report, [])
