@@ -90,7 +90,7 @@ impl Lineage {
         let kind_count = graph.kinds().map(|kind| kind as usize + 1).max().unwrap_or(0);
         self.files.resize(kind_count, Vec::new());
         self.inboxes.resize(kind_count, Vec::new());
-        for spec in graph.stages() {
+        for spec in graph.stages().iter().chain(graph.optional_stages()) {
             let width = graph.tasks(spec.stage) as usize;
             self.ran.resize(self.ran.len().max(spec.stage as usize + 1), Vec::new());
             self.ran[spec.stage as usize].resize(width, false);

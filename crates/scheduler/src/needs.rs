@@ -195,6 +195,7 @@ impl Lineage {
                 }
                 false
             }
+            Input::Leads(_) => false,
             Input::Own(kind) | Input::Region(kind) | Input::Parts(kind) => {
                 let graph = self.graph();
                 if let Some(producer) = graph.producer(kind).filter(|_| !self.is_complete(kind)) {

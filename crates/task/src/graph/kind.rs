@@ -165,6 +165,14 @@ pub enum Kind {
     RepeatScores,
     /// The scores of [`Kind::FinishRows`].
     FinishScores,
+    /// A region's points, rounded to one fine grid. It is enough to rule most of them out.
+    LightCopy,
+    /// The positions that such a copy does not rule out, for one part of the search at home.
+    SearchLeads,
+    /// The sketches of one part that it does not rule out, each with such positions.
+    MatchLeads,
+    /// The same, of only the sketches that are known to survive.
+    RematchLeads,
 }
 
 /// How a file's bytes are counted.
@@ -231,6 +239,7 @@ impl Kind {
             | K::TieBreaks => Class::Exchange,
             K::Queries | K::QueryIds | K::RemoteQueries | K::QueryAnswers => Class::Exchange,
             K::QueryLists => Class::State,
+            K::LightCopy | K::SearchLeads | K::MatchLeads | K::RematchLeads => Class::State,
             K::KDistanceCounts | K::Scale | K::MeasureCounts | K::MeasureTotals => Class::Control,
             K::Fingerprints | K::KDistances | K::Sightings | K::Reachabilities => Class::Exchange,
             K::ExcessCounts | K::GroupParts => Class::Exchange,
@@ -269,6 +278,11 @@ impl Kind {
         matches!(self.class(), Class::Input | Class::Result) || matches!(self, Kind::Plan | Kind::Rules)
             // These are small, and rebuilding one would mean repeating a search.
             || matches!(self, Kind::Settled | Kind::Survivors | Kind::Owners | Kind::ExcessCounts)
+    }
+
+    /// Whether a part reads so little of such a file that a scout had better ask for its pieces than get a copy.
+    pub const fn is_read_in_pieces(self) -> bool {
+        matches!(self, Kind::Ranks)
     }
 
     /// For result rows, the kind of file that holds their scores, row for row.

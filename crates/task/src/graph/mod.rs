@@ -17,7 +17,10 @@ use crate::{JobSpec, Layout, PlanSummary};
 /// The stages that one job has, and how many tasks each has.
 #[derive(Clone, Debug, PartialEq)]
 pub struct Graph {
+    /// The optional ones come last.
     stages: Vec<StageSpec>,
+    /// How many are not optional.
+    required: usize,
     shards: u32,
     id_buckets: u32,
     layout: Layout,
@@ -26,7 +29,9 @@ pub struct Graph {
 impl Graph {
     /// Without a plan, the graph has only the stages that make one. The whole graph begins with the same stages.
     pub fn new(spec: &JobSpec, plan: Option<&PlanSummary>) -> Graph {
-        Graph::of(table::stages(spec, plan.map(|plan| plan.chosen.layout)), spec, plan)
+        let layout = plan.map(|plan| plan.chosen.layout);
+        let optional = layout.map_or(Vec::new(), |layout| table::optional_stages(spec, layout));
+        Graph::of([table::stages(spec, layout), optional].concat(), spec, plan)
     }
 
     /// A graph of any stages, less their inputs that none of them writes.
@@ -39,7 +44,8 @@ impl Graph {
             stage.inputs.retain(|input| input.kind() == Kind::Shard || written.contains(&input.kind()));
         }
         let layout = plan.map_or(Layout::UNPLANNED, |plan| plan.chosen.layout);
-        let graph = Graph { stages, shards: spec.shards, id_buckets: spec.id_buckets(), layout };
+        let required = stages.partition_point(|spec| spec.stage < Stage::Lighten);
+        let graph = Graph { stages, required, shards: spec.shards, id_buckets: spec.id_buckets(), layout };
         assert!(graph.stages.is_sorted_by(|a, b| a.stage < b.stage), "the stages are out of order");
         graph.stages.iter().for_each(|stage| graph.check(stage));
         graph
@@ -64,16 +70,28 @@ impl Graph {
                     Input::Region(_) => spec.is_regional() && producer.is_regional(),
                     Input::Parts(_) => spec.is_undivided() && writers == readers * self.parts(),
                     Input::Every(_) | Input::Shuffle(_) => true,
-                    Input::Earlier(_) => false,
+                    Input::Earlier(_) | Input::Leads(_) => false,
                 };
-            let is_its_own = matches!(input, Input::Earlier(_)) && producer.stage == stage;
+            let is_its_own = matches!(input, Input::Earlier(_)) && producer.stage == stage
+                || matches!(input, Input::Leads(_)) && readers == writers;
             assert!(fits || is_its_own, "{stage:?} cannot read {input:?} from {:?}", producer.stage);
         }
     }
 
-    /// In an order in which they can run.
+    /// Those that must run, in an order in which they can.
     pub fn stages(&self) -> &[StageSpec] {
-        &self.stages
+        &self.stages[..self.required]
+    }
+
+    /// Those that only save time. A scheduler runs whichever of their tasks it likes, and no other task waits for them.
+    pub fn optional_stages(&self) -> &[StageSpec] {
+        &self.stages[self.required..]
+    }
+
+    /// The stages that can find leads for this one. The last is for tasks that have their [`Input::Earlier`].
+    pub fn scouts(&self, stage: Stage) -> impl Iterator<Item = &StageSpec> {
+        let leads = self.spec(stage).inputs.iter().filter(|input| matches!(input, Input::Leads(_)));
+        leads.filter_map(|input| self.producer(input.kind()))
     }
 
     /// `None` if this job has no such stage.
@@ -141,9 +159,9 @@ impl Graph {
         self.stages.iter().find(|spec| spec.outputs.contains(&kind))
     }
 
-    /// The stages that list `kind` as an input.
+    /// The stages that must run, and list `kind` as an input.
     pub fn readers(&self, kind: Kind) -> impl Iterator<Item = &StageSpec> {
-        self.stages.iter().filter(move |spec| spec.input(kind).is_some())
+        self.stages().iter().filter(move |spec| spec.input(kind).is_some())
     }
 
     /// Whether no task that leads to a result ever waits for this stage.
@@ -161,7 +179,7 @@ impl Graph {
     pub fn sources(&self, TaskId { stage, index }: TaskId, input: Input) -> Range<u32> {
         let producer = || self.producer(input.kind()).map(|spec| spec.stage);
         match input {
-            Input::Own(_) | Input::Earlier(_) => index..index + 1,
+            Input::Own(_) | Input::Earlier(_) | Input::Leads(_) => index..index + 1,
             Input::Region(_) => producer()
                 .map_or(0..0, |producer| self.tasks_of(producer, index / self.tasks_per_region(stage))),
             Input::Parts(_) => index * self.parts()..(index + 1) * self.parts(),
@@ -174,7 +192,7 @@ impl Graph {
     /// The inverse of [`Self::sources`]: the tasks of `stage` that may read file `index` for this input.
     pub fn consumers(&self, stage: Stage, input: Input, index: u32) -> Range<u32> {
         match input {
-            Input::Own(_) | Input::Earlier(_) => index..index + 1,
+            Input::Own(_) | Input::Earlier(_) | Input::Leads(_) => index..index + 1,
             Input::Region(kind) => self
                 .producer(kind)
                 .map_or(0..0, |producer| self.tasks_of(stage, index / self.tasks_per_region(producer.stage))),

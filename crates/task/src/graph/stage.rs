@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use super::Kind;
 
-/// A set of like tasks. Stages are declared in an order in which they can run.
+/// A set of like tasks. Stages are declared in an order in which they can run, but for the optional ones at the end.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 #[serde(rename_all = "kebab-case")]
 pub enum Stage {
@@ -92,6 +92,25 @@ pub enum Stage {
     ScoreRank,
     /// Stores each row's score and reason.
     Scores,
+    /// Makes a light copy of a region, for its helpers. This and the rest are [optional](crate::Graph::optional_stages).
+    Lighten,
+    /// Finds in that copy the leads of one part of `search`.
+    ScoutSearch,
+    /// Finds those of one part of `match`.
+    ScoutMatch,
+    /// The same for a part that is redone, and whose survivors are known.
+    ScoutRematch,
+}
+
+impl Stage {
+    /// For a stage of scouts, the one whose leads they find. Any other stands for itself.
+    pub const fn served(self) -> Stage {
+        match self {
+            Stage::ScoutSearch => Stage::Search,
+            Stage::ScoutMatch | Stage::ScoutRematch => Stage::Match,
+            _ => self,
+        }
+    }
 }
 
 /// How many tasks a stage has.
@@ -129,6 +148,9 @@ pub enum Input {
     Shuffle(Kind),
     /// What an earlier attempt at this very task wrote, if it still exists. Never waited for.
     Earlier(Kind),
+    /// What a scout found for this very task, if that exists. Never waited for. A task that has leads only sifts them,
+    /// reads no shuffle, and writes the same bytes as without.
+    Leads(Kind),
 }
 
 impl Input {
@@ -139,7 +161,8 @@ impl Input {
         | Self::Parts(kind)
         | Self::Every(kind)
         | Self::Shuffle(kind)
-        | Self::Earlier(kind)) = self;
+        | Self::Earlier(kind)
+        | Self::Leads(kind)) = self;
         kind
     }
 }
@@ -200,6 +223,13 @@ pub struct TaskId {
     pub stage: Stage,
     /// Its shard, bucket, region, segment or part: see [`Width`].
     pub index: u32,
+}
+
+impl TaskId {
+    /// See [`Stage::served`].
+    pub const fn served(self) -> TaskId {
+        TaskId { stage: self.stage.served(), index: self.index }
+    }
 }
 
 impl fmt::Display for TaskId {

@@ -7,7 +7,7 @@ use crate::{Exchange, JobSpec, Layout, Scoring};
 /// A stage may list inputs that only some jobs write: [`super::Graph::of`] drops the others.
 #[rustfmt::skip]
 pub(super) fn stages(spec: &JobSpec, layout: Option<Layout>) -> Vec<StageSpec> {
-    use Input::{Earlier, Every, Shuffle, Own, Parts, Region};
+    use Input::{Earlier, Every, Leads, Shuffle, Own, Parts, Region};
     use Width::{Fixed, IdBuckets, Regions, Segments, Shards};
     use {Kind as K, Stage as S};
     let stage = StageSpec::new;
@@ -64,7 +64,7 @@ pub(super) fn stages(spec: &JobSpec, layout: Option<Layout>) -> Vec<StageSpec> {
             ]);
         }
         stages.push(
-            stage(S::Search, 1, Width::Parts, &[Region(K::Index)],
+            stage(S::Search, 1, Width::Parts, &[Region(K::Index), Leads(K::SearchLeads)],
                   &[K::HomeLists, K::SegmentMatches, K::PartRadii]).idle_without(K::Index),
         );
     } else {
@@ -95,7 +95,8 @@ pub(super) fn stages(spec: &JobSpec, layout: Option<Layout>) -> Vec<StageSpec> {
         _ if layout.regions == 1 => stages.extend(layout.is_divided().then(|| finish(&[]))),
         Exchange::Sketch => stages.extend([
             send(S::Sketch),
-            receive(S::Match,   2, Width::Parts, K::Support, &[Earlier(K::Survivors)], &[K::Survivors, K::Matched]),
+            receive(S::Match,   2, Width::Parts, K::Support, &[Earlier(K::Survivors), Leads(K::MatchLeads), Leads(K::RematchLeads)],
+                    &[K::Survivors, K::Matched]),
             stage(S::Refine,    3, Segments, &[Own(K::Index), Own(K::Sent), Shuffle(K::Survivors)],
                   &[K::Refinements, K::Refined]).idle_without(K::Survivors),
             receive(S::Measure, 3, Segments, K::Refinements, &[Parts(K::Matched)], &[K::Estimates, K::Measured, K::ReverseBounds]),
@@ -117,6 +118,27 @@ pub(super) fn stages(spec: &JobSpec, layout: Option<Layout>) -> Vec<StageSpec> {
     }
     stages.extend(spec.scores.into_iter().flat_map(scoring_stages));
     stages
+}
+
+/// The stages by which other nodes can help a region without a copy of its index.
+#[rustfmt::skip]
+pub(super) fn optional_stages(spec: &JobSpec, layout: Layout) -> Vec<StageSpec> {
+    use Input::{Every, Shuffle, Own, Region};
+    use {Kind as K, Stage as S};
+    let has_sketches = spec.queries.is_none() && layout.regions > 1 && layout.exchange == Exchange::Sketch;
+    if !(has_sketches && layout.is_divided() && layout.segments == 1) {
+        return Vec::new();
+    }
+    let scout = |name, round, inputs: &[&[Input]], leads| {
+        StageSpec::new(name, round, Width::Parts, &[&[Region(K::LightCopy), Every(K::Plan)], &inputs.concat()[..]].concat(), &[leads])
+    };
+    let sketches = &[Region(K::HomeRadii), Region(K::OwnRules), Region(K::Ranks), Shuffle(K::Support)];
+    vec![
+        StageSpec::new(S::Lighten, 1, Width::Segments, &[Own(K::Index), Every(K::Plan)], &[K::LightCopy]),
+        scout(S::ScoutSearch,  1, &[],                              K::SearchLeads),
+        scout(S::ScoutMatch,   2, &[sketches],                      K::MatchLeads),
+        scout(S::ScoutRematch, 2, &[sketches, &[Own(K::Survivors)]], K::RematchLeads),
+    ]
 }
 
 /// The stages that make scores from the stored rows.
