@@ -41,20 +41,24 @@ mod ans;
 mod bits;
 mod cells;
 mod floats;
+mod lists;
 mod model;
 mod numbers;
 mod packing;
 mod residuals;
+mod rounded;
 mod sketch;
 mod sorted;
 #[cfg(test)]
 mod testing;
 mod twins;
 
+pub use lists::{read_lists, write_lists};
 pub use numbers::{
     read_flags, read_ids, read_numbers, read_steps, read_wide_numbers, write_flags, write_ids, write_numbers,
     write_steps, write_wide_numbers,
 };
 pub use packing::{pack, unpack};
+pub use rounded::{read_rounded, write_rounded};
 pub use sketch::{Grid, complete, read_sketches, refine, write_details, write_refinements, write_sketches};
 pub use sorted::{read_sorted, write_sorted};

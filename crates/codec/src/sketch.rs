@@ -54,14 +54,7 @@ impl Grid {
             for (centre, &x) in centre.iter_mut().zip(vector) {
                 *centre = self.centre(self.cell(x));
             }
-            let mut sums = [0.0; SUMS];
-            let square = |x: f32, centre: f32| (f64::from(x) - f64::from(centre)) * (f64::from(x) - f64::from(centre));
-            let ((vector, rest), (centre, centre_rest)) = (vector.as_chunks::<SUMS>(), centre.as_chunks::<SUMS>());
-            for (x, centre) in vector.iter().zip(centre) {
-                sums = std::array::from_fn(|lane| sums[lane] + square(x[lane], centre[lane]));
-            }
-            rest.iter().zip(centre_rest).for_each(|(&x, &centre)| sums[0] += square(x, centre));
-            (sums.iter().sum::<f64>().sqrt() * ROUND_UP / self.error(1, dim)) as u32 + 1
+            (squared_error(vector, centre).sqrt() * ROUND_UP / self.error(1, dim)) as u32 + 1
         })
     }
 
@@ -99,6 +92,20 @@ impl Grid {
         let (start, end) = (rank((cell * self.step()) as f32), rank(((cell + 1.0) * self.step()) as f32));
         (start, u32::BITS - end.abs_diff(start).saturating_sub(1).leading_zeros())
     }
+}
+
+/// The squared distance between a vector and its centre, rounded no worse than the contract's.
+#[inline(always)]
+pub fn squared_error(vector: &[f32], centre: &[f32]) -> f64 {
+    let mut sums = [0.0; SUMS];
+    let square =
+        |x: f32, centre: f32| (f64::from(x) - f64::from(centre)) * (f64::from(x) - f64::from(centre));
+    let ((vector, rest), (centre, centre_rest)) = (vector.as_chunks::<SUMS>(), centre.as_chunks::<SUMS>());
+    for (x, centre) in vector.iter().zip(centre) {
+        sums = std::array::from_fn(|lane| sums[lane] + square(x[lane], centre[lane]));
+    }
+    rest.iter().zip(centre_rest).for_each(|(&x, &centre)| sums[0] += square(x, centre));
+    sums.iter().sum()
 }
 
 /// Encodes the cells of row-major vectors. The caller stores the grid and the count.

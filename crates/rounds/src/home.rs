@@ -17,6 +17,7 @@ use rayon::prelude::*;
 use rustc_hash::FxHashMap;
 
 use crate::exchange::{profile_rows, profile_stride, region_sample_max, send_profiles};
+use crate::light::lists_from_leads;
 use crate::radius::{FINAL, code_above};
 use crate::region::Segment;
 use crate::route::read_routed;
@@ -119,11 +120,14 @@ pub fn search(context: Context) -> Result<TaskOutput> {
     let (own, part) = Segment::of_part(context)?;
     let (index, k) = (own.index()?, context.spec.list_length());
     let points = index.points();
-    let [start, end] = [part, part + 1].map(|edge| points.len() * edge as usize / own.layout.parts as usize);
+    let Range { start, end } = own.positions_of(part, points);
     if start == end {
         return Ok(TaskOutput::default());
     }
-    let lists = context.search(|stop| index.self_neighbours_in(start..end, k, None, stop))?;
+    let lists = match lists_from_leads(own, start..end)? {
+        Some(lists) => lists,
+        None => context.search(|stop| index.self_neighbours_in(start..end, k, None, stop))?,
+    };
     save_lists(context, part, &lists, start as u32, Vec::from_iter(start as u32..end as u32))?;
     let mut nearest = Nearest::from(lists);
     if own.layout.segments > 1 {

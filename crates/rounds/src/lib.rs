@@ -8,7 +8,7 @@
 //! ```
 //!
 //! A job with queries has other tasks after `route`, which are in `queries.rs`. One on float64 in memory
-//! searches in a single task, in `float64.rs`.
+//! searches in a single task, in `float64.rs`. The optional tasks, by which other nodes help a region, are in `light/`.
 //!
 //! The messages between them are in [`kestrel_task::messages`].
 
@@ -19,6 +19,7 @@ mod finish;
 mod float64;
 mod home;
 mod ids;
+mod light;
 mod queries;
 mod radius;
 mod ragged;
@@ -60,6 +61,10 @@ pub fn run(task: TaskId, spec: &JobSpec, files: &dyn Files) -> Result<TaskOutput
         Stage::Search => home::search(context),
         Stage::Sketch | Stage::Send => exchange::send_support(context),
         Stage::Match => exchange::match_sketches(context),
+        Stage::Lighten => light::lighten(context),
+        Stage::ScoutSearch => light::scout_search(context),
+        Stage::ScoutMatch => exchange::scout_match(context, false),
+        Stage::ScoutRematch => exchange::scout_match(context, true),
         Stage::Refine => exchange::refine(context),
         Stage::Measure => exchange::measure(context),
         Stage::Shrink => exchange::shrink(context),

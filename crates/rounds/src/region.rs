@@ -1,20 +1,35 @@
 //! What a region keeps from its first round for the later ones: the index, the lists and the radii of each segment.
 
-use std::sync::{Arc, Mutex};
+use std::ops::Range;
+use std::sync::{Arc, Mutex, OnceLock};
 
 use kestrel_partition::read_layout;
 use kestrel_search::{Index, Points};
 use kestrel_task::messages::{
-    HOME_LISTS, HomeLists, INDEX, IndexSlice, Radii, RemoteNeighbours, SEGMENT_MATCHES, lane_key,
+    HOME_LISTS, HomeLists, INDEX, IndexSlice, PackedRadii, RemoteNeighbours, SEGMENT_MATCHES, lane_key,
 };
 use kestrel_task::{Channel, Layout, Result};
 use rayon::prelude::*;
+use xxhash_rust::xxh3::xxh3_64;
 
 use crate::Context;
+use crate::radius::unpack_radii;
 use crate::ragged::Ragged;
 
 /// The size of a slice of the index, which is all that reading it holds twice.
 const SLICE_BYTES: usize = 4 << 20;
+
+/// An index as a worker keeps it between tasks.
+struct CachedIndex {
+    index: Mutex<Arc<Index>>,
+    checksum: OnceLock<u64>,
+}
+
+impl CachedIndex {
+    fn get(&self) -> Arc<Index> {
+        Arc::clone(&self.index.lock().expect("no user panics"))
+    }
+}
 
 /// One segment of one region, as a task sees it.
 #[derive(Clone, Copy)]
@@ -82,14 +97,28 @@ impl<'a> Segment<'a> {
 
     /// Its index, which is empty if it has no points.
     pub fn index(self) -> Result<Arc<Index>> {
-        Ok(Arc::clone(&self.cached(|| self.read_index())?.lock().expect("no user panics")))
+        Ok(self.cached(|| self.read_index())?.get())
+    }
+
+    /// The same, with a checksum of its vectors in their order, by which a light copy names it.
+    pub fn index_with_checksum(self) -> Result<(Arc<Index>, u64)> {
+        let cached = self.cached(|| self.read_index())?;
+        let index = cached.get();
+        let checksum = *cached.checksum.get_or_init(|| xxh3_64(bytemuck::cast_slice(&index.points().coords)));
+        Ok((index, checksum))
+    }
+
+    /// The positions whose home search is that of one part.
+    pub fn positions_of(self, part: u32, points: &Points) -> Range<usize> {
+        let edge = |part: u32| points.len() * part as usize / self.layout.parts as usize;
+        edge(part)..edge(part + 1)
     }
 
     /// The same, for a task that will not search it and needs memory of its own. Searching leaves tables in an index
     /// that are nearly as large as its points, and those are freed unless another task is using it.
     pub fn unsearched_index(self) -> Result<Arc<Index>> {
         let cached = self.cached(|| self.read_index())?;
-        let mut index = cached.lock().expect("no user panics");
+        let mut index = cached.index.lock().expect("no user panics");
         if let Some(index) = Arc::get_mut(&mut index) {
             index.free_tables();
         }
@@ -97,8 +126,10 @@ impl<'a> Segment<'a> {
     }
 
     /// A region has several segments because they do not fit in memory together, so those are read each time.
-    fn cached(self, load: impl FnOnce() -> Result<Index>) -> Result<Arc<Mutex<Arc<Index>>>> {
-        let load = || load().map(|index| Mutex::new(Arc::new(index)));
+    fn cached(self, load: impl FnOnce() -> Result<Index>) -> Result<Arc<CachedIndex>> {
+        let load = || {
+            load().map(|index| CachedIndex { index: Mutex::new(Arc::new(index)), checksum: OnceLock::new() })
+        };
         match self.layout.segments {
             1 => self.context.files.cached_as(INDEX.kind, load),
             _ => load().map(Arc::new),
@@ -122,9 +153,9 @@ impl<'a> Segment<'a> {
     }
 
     /// The code of each position's radius, from a file that is keyed by lane.
-    pub fn radii(self, channel: Channel<Radii>, points: &Points) -> Result<Vec<u32>> {
-        let radii = channel.read_one(self.context.files, self.lane)?.map_or(Vec::new(), |radii| radii.0);
-        if radii.len() == points.len() { Ok(radii) } else { Err(channel.malformed()) }
+    pub fn radii(self, channel: Channel<PackedRadii>, points: &Points) -> Result<Vec<u32>> {
+        let radii = channel.read_one(self.context.files, self.lane)?.unwrap_or_default();
+        unpack_radii(&radii, points.len()).ok_or_else(|| channel.malformed())
     }
 
     /// The home lists of each part that has any, in order of position. Each is read when it is reached.

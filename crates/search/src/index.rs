@@ -1,11 +1,13 @@
 //! The index of one region: building it, storing it, and the three kinds of search.
 
 use std::ops::Range;
+use std::sync::OnceLock;
 use std::sync::atomic::Ordering::Relaxed;
 
 use rayon::prelude::*;
 
 use crate::layout::{Arranged, GROUP, Matrix, arrange};
+use crate::light::LaterCopies;
 use crate::patch::{Patch, REPEATED};
 use crate::query::{Batch, Join, Partners, Product, Progress, Search, Wanted, batch_rows};
 use crate::simd::{LANES, Simd, prefetch_row, vectorised, with_simd};
@@ -23,9 +25,10 @@ pub type Cancelled<'a> = &'a (dyn Fn() -> bool + Sync);
 ///
 /// Every method runs on the current rayon pool.
 pub struct Index {
-    points: Points,
-    patches: Vec<Patch>,
-    kernel: Kernel,
+    pub(crate) points: Points,
+    pub(crate) patches: Vec<Patch>,
+    pub(crate) kernel: Kernel,
+    pub(crate) later_copies: OnceLock<LaterCopies>,
     progress: Progress,
     product: Product,
 }
@@ -53,6 +56,7 @@ impl Index {
             points,
             patches: arranged.into_iter().map(patch).collect(),
             kernel,
+            later_copies: OnceLock::new(),
             progress: Progress::default(),
             product: Product::default(),
         })
@@ -93,6 +97,7 @@ impl Index {
             points,
             patches,
             kernel: Kernel::chosen(),
+            later_copies: OnceLock::new(),
             progress: Progress::default(),
             product: Product::default(),
         })
@@ -119,10 +124,29 @@ impl Index {
         assert!(
             positions.end <= self.points.len() && wanted.is_none_or(|flags| flags.len() == positions.len())
         );
-        let (points, Range { start, end }) = (matrix(&self.points), positions.clone());
-        let wanted = &Wanted { positions: start as u32..end as u32, flags: wanted };
+        let wanted = Wanted::new(positions.clone(), wanted);
+        let batches = self.own_batches(&wanted, k);
+        let is_whole = wanted.flags.is_none() && positions.len() == self.points.len();
+        self.answer(batches, Lists::empty(positions.len(), k), is_whole, cancelled)
+    }
+
+    /// Completes `lists`, whose rows are those of [`Index::self_neighbours_in`] or else empty. `None` if cancelled.
+    pub fn fill_empty_rows(
+        &self,
+        positions: Range<usize>,
+        lists: Lists,
+        cancelled: Cancelled,
+    ) -> Option<Lists> {
+        let are_empty = Vec::from_iter(lists.lengths.iter().map(|&length| length == 0));
+        let wanted = Wanted::new(positions, Some(&are_empty));
+        self.answer(self.own_batches(&wanted, lists.k), lists, false, cancelled)
+    }
+
+    /// The entries that have a wanted copy, in batches, in order.
+    pub(crate) fn own_batches<'a>(&self, wanted: &'a Wanted, k: usize) -> Vec<Batch<'a>> {
+        let (points, Range { start, end }) = (matrix(&self.points), wanted.positions.clone());
         let batches_of = |(home, patch): (usize, &Patch)| {
-            let overlaps = (patch.positions.start as usize) < end && start < patch.positions.end as usize;
+            let overlaps = patch.positions.start < end && start < patch.positions.end;
             let mut queries = if overlaps { patch.entries(points) } else { Vec::new() };
             queries.retain(|&entry| wanted.among(points, entry).next().is_some());
             // An oblique patch's queries reach many groups, and a larger batch fetches each less often.
@@ -130,9 +154,7 @@ impl Index {
             let batch = |entries: &[u32]| Batch::Own { home, entries: entries.to_vec(), wanted };
             queries.chunks(batch_rows(k, points.dim).min(rows_max)).map(batch).collect::<Vec<_>>()
         };
-        let batches = self.patches.par_iter().enumerate().flat_map_iter(batches_of).collect();
-        let is_whole = wanted.flags.is_none() && positions.len() == self.points.len();
-        self.answer(batches, Lists::empty(positions.len(), k), is_whole, cancelled)
+        self.patches.par_iter().enumerate().flat_map_iter(batches_of).collect()
     }
 
     /// For each row of `queries`, the first `k` points by (squared distance, id) whose squared distance
@@ -245,7 +267,7 @@ impl Index {
         }))
     }
 
-    fn search<'a>(&'a self, partners: &'a Partners, cancelled: Cancelled<'a>) -> Search<'a> {
+    pub(crate) fn search<'a>(&'a self, partners: &'a Partners, cancelled: Cancelled<'a>) -> Search<'a> {
         Search {
             points: matrix(&self.points),
             ids: &self.points.ids,
@@ -282,7 +304,7 @@ impl Index {
     }
 }
 
-fn matrix(points: &Points) -> Matrix<'_> {
+pub(crate) fn matrix(points: &Points) -> Matrix<'_> {
     Matrix { dim: points.dim, coords: &points.coords }
 }
 

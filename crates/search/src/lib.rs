@@ -13,6 +13,7 @@
 //! From the bottom up: [`simd`] is the instruction sets; `layout` puts vectors in order and gives each
 //! patch a frame, with the proof of its margin; `patch` holds them as the kernels read them; `query`
 //! searches; and [`Index`] ties these together. [`Float64Index`] builds on that, for points that float32 would change.
+//! `light` lets an index of rounded vectors do most of the work for the true one.
 
 #![deny(missing_docs)]
 
@@ -23,6 +24,7 @@ extern crate self as kestrel_search;
 mod float64;
 mod index;
 mod layout;
+mod light;
 mod lists;
 mod matches;
 mod patch;
@@ -33,6 +35,7 @@ mod within;
 
 pub use float64::{Float64Index, Float64Points};
 pub use index::{Cancelled, Index};
+pub use light::Leads;
 pub use lists::Lists;
 pub use matches::{Ball, Matches, Omission};
 pub use points::{Points, ROUND_UP, squared_distance};

@@ -25,9 +25,12 @@ pub(crate) type BoxRow = [Ints; 2];
 pub(crate) struct Patch {
     pub frame: Frame,
     pub positions: Range<u32>,
-    has_repeats: bool,
+    pub has_repeats: bool,
     /// Whether its groups were cut into leaves across any direction, and not only across its axes.
     pub is_oblique: bool,
+    /// In a light copy, the entries of a patch with repeats. There, equal rows need not be copies of one vector.
+    #[serde(skip)]
+    pub light_entries: Vec<u32>,
     #[serde(skip)]
     tiles: OnceLock<Tiles>,
 }
@@ -107,7 +110,7 @@ pub(crate) enum Level {
 
 impl Patch {
     pub fn new(frame: Frame, positions: Range<u32>, has_repeats: bool, is_oblique: bool) -> Self {
-        Self { frame, positions, has_repeats, is_oblique, tiles: OnceLock::new() }
+        Self { frame, positions, has_repeats, is_oblique, light_entries: Vec::new(), tiles: OnceLock::new() }
     }
 
     /// Built on first use, so that a restored index pays only for the patches that queries touch.
@@ -119,6 +122,9 @@ impl Patch {
     pub fn entries(&self, points: Matrix) -> Vec<u32> {
         if !self.has_repeats {
             return self.positions.clone().collect();
+        }
+        if !self.light_entries.is_empty() {
+            return self.light_entries.clone();
         }
         let mut entries: Vec<u32> = Vec::new();
         for position in self.positions.clone() {

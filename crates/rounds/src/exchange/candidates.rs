@@ -17,6 +17,7 @@ use super::crowds::{ExactPair, Tally, keep_nearest};
 use super::incoming::Incoming;
 use super::rule::Rule;
 use super::tuning;
+use crate::light::load_copy;
 use crate::radius::{FINAL, length};
 use crate::ragged::Ragged;
 use crate::region::Segment;
@@ -29,12 +30,21 @@ const FIRST_HUBS: usize = 8;
 pub enum Pass {
     /// Their first sketches.
     Coarse,
+    /// The same, at a scout that has only a light copy of the receiver. It can rule candidates out, but measure none.
+    Light,
     /// Those, refined.
     Refined,
     /// The points themselves, by when the receiver's own radii have shrunk.
     Completed,
     /// The points themselves, in a direct exchange.
     Direct,
+}
+
+impl Pass {
+    /// Whether the points are known only by their first sketches.
+    pub fn is_coarse(self) -> bool {
+        matches!(self, Self::Coarse | Self::Light)
+    }
 }
 
 /// One sender's points at their receiver.
@@ -164,7 +174,7 @@ struct Searched {
 impl<'a> Receiver<'a> {
     /// Reads the segment's index and radii.
     pub fn load(segment: Segment<'a>, pass: Pass) -> Result<Self> {
-        let index = segment.index()?;
+        let index = if pass == Pass::Light { load_copy(segment)?.0 } else { segment.index()? };
         let home_radii = segment.radii(HOME_RADII, index.points())?;
         let final_radii = (pass == Pass::Completed).then(|| segment.radii(FINAL_RADII, index.points()));
         Ok(Self {
@@ -176,6 +186,16 @@ impl<'a> Receiver<'a> {
             pass,
             rank_tables: Mutex::default(),
         })
+    }
+
+    /// A checksum of the segment's index and home radii, which is the same at its owner and at a scout.
+    pub fn checksum(&self) -> Result<u64> {
+        let (_, index) = if self.pass == Pass::Light {
+            load_copy(self.segment)?
+        } else {
+            self.segment.index_with_checksum()?
+        };
+        Ok(xxhash_rust::xxh3::xxh3_64_with_seed(bytemuck::cast_slice(&self.home_radii), index))
     }
 
     /// The segment's points, by position.
@@ -223,7 +243,8 @@ impl<'a> Receiver<'a> {
             })?;
             let searched = self.search(&Vec::from_iter(found.iter().map(|(slice, _)| slice)))?;
             found.par_iter_mut().zip(searched).try_for_each(|((slice, out), searched)| {
-                let needs_ranks = (0..searched.extents.len()).any(|at| !searched.matches.row(at).is_empty());
+                let needs_ranks = self.has_leads(slice)
+                    || (0..searched.extents.len()).any(|at| !searched.matches.row(at).is_empty());
                 let (block, mut outranking) = (slice.block, slice.outranking.take());
                 if needs_ranks && outranking.is_none() {
                     outranking = Some(self.outranking(block)?);
@@ -317,9 +338,14 @@ impl<'a> Receiver<'a> {
         self.rank_tables.lock().expect("only pushed to and popped").push(ranks);
     }
 
+    /// Whether the slice has stored candidates that are a scout's. Unlike those of an earlier pass, they are yet to be ranked here.
+    fn has_leads(&self, slice: &Slice) -> bool {
+        self.pass == Pass::Coarse && slice.searches < slice.points.len()
+    }
+
     /// Whether this is the thin side of the block's border, in the pass that searches for all of the block.
     fn may_omit(&self, block: &Block) -> bool {
-        block.rule.is_thin && matches!(self.pass, Pass::Coarse | Pass::Direct)
+        block.rule.is_thin && matches!(self.pass, Pass::Coarse | Pass::Light | Pass::Direct)
     }
 
     /// The positions that the search for a slice's short points omits, if they are enough to repay a search apart.
@@ -367,9 +393,8 @@ impl<'a> Receiver<'a> {
         let joined = join(&queries, &balls, &omissions)?;
 
         // Where there were too many, the two directions are searched apart, since only the nearest k matter forwards.
-        let overflowed = Vec::from_iter(
-            (0..balls.len()).filter(|&at| self.pass != Pass::Coarse && joined.row(at).is_none()),
-        );
+        let overflowed =
+            Vec::from_iter((0..balls.len()).filter(|&at| !self.pass.is_coarse() && joined.row(at).is_none()));
         let queries = Vec::from_iter(overflowed.iter().flat_map(|&at| &queries[at * dim..][..dim]).copied());
         let reach = |&at: &usize| (balls[at].radius.max(0.0) + balls[at].error) * ROUND_UP;
         let limits = Vec::from_iter(overflowed.iter().map(reach).map(|reach| reach * reach));
@@ -410,13 +435,15 @@ impl<'a> Receiver<'a> {
     fn filter(&self, slice: &mut Slice, searched: &Searched, ranks: &[bool], mut each: impl FnMut(Finding)) {
         let (Block { rule, incoming, .. }, dim) = (slice.block, self.segment.context.spec.dim);
         let (mut candidates, mut squared, mut searches, radii) = (Vec::new(), Vec::new(), 0.., self.radii());
+        let has_leads = self.has_leads(slice);
         for at in slice.points.clone() {
             let point = incoming.points[at];
             let Ball { radius, error, .. } = ball(&point, *rule, dim);
+            let slack = if self.pass == Pass::Light { f64::INFINITY } else { error };
             // Which pairs pass is as good as random, so no branch depends on it.
             let offer = |candidates: &mut Vec<Candidate>, (position, squared): (u32, f64), is_ours: bool| {
                 let is_within =
-                    |radius: f64| (radius > 0.0) & (squared.sqrt() <= (radius + error) * ROUND_UP);
+                    |radius: f64| (radius > 0.0) & (squared.sqrt() <= (radius + slack) * ROUND_UP);
                 let is_forward = is_within(radius);
                 let is_reverse = point.is_wanted
                     && is_within(length(radii[position as usize]))
@@ -433,7 +460,9 @@ impl<'a> Receiver<'a> {
                         positions,
                         &mut squared,
                     );
-                    pairs((positions, &squared)).for_each(|pair| offer(&mut candidates, pair, true));
+                    for pair in pairs((positions, &squared)) {
+                        offer(&mut candidates, pair, !has_leads || is_ours(point, pair.0, ranks));
+                    }
                     Extent::All
                 }
                 None => {

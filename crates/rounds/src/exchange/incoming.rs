@@ -3,9 +3,10 @@
 //! Their vectors are stored as tightly as they were sent, since a node that took a part must hand them back, and that counts as replication.
 
 use kestrel_codec::{
-    Grid, pack, read_ids, read_numbers, read_sketches, unpack, write_ids, write_numbers, write_sketches,
+    Grid, pack, read_ids, read_lists, read_numbers, read_sketches, unpack, write_ids, write_lists,
+    write_numbers, write_sketches,
 };
-use kestrel_search::Points;
+use kestrel_search::{Index, Points};
 use kestrel_task::messages::{CandidateLists, Identities, RemotePoint, RemotePoints};
 
 use crate::ragged::Ragged;
@@ -56,6 +57,22 @@ impl Shortlists {
         }
     }
 
+    /// Their counts and their positions, as a scout hands them back.
+    pub fn pack(self) -> (Vec<u8>, Vec<u8>) {
+        let lengths = Vec::from_iter((0..self.are_known.len()).map(|at| self.positions.row(at).len() as u32));
+        let CandidateLists { counts, positions } = self.store();
+        (counts, write_lists(&lengths, &positions))
+    }
+
+    /// Undoes [`Self::pack`] for `count` points. `None` unless each list ascends, and has only first copies of the index.
+    pub fn unpack(counts: &[u8], positions: &[u8], count: usize, index: &Index) -> Option<Self> {
+        let lengths =
+            Vec::from_iter(read_numbers(counts, count)?.into_iter().map(|count| count.saturating_sub(1)));
+        let (positions, mut lists) = (read_lists(positions, &lengths)?, Self::default());
+        index.are_first_copies(&positions).then_some(())?;
+        lists.load(&CandidateLists { counts: counts.to_vec(), positions }, count).map(|()| lists)
+    }
+
     fn load(&mut self, stored: &CandidateLists, count: usize) -> Option<()> {
         let mut rest = &stored.positions[..];
         for count in read_numbers(&stored.counts, count)? {
@@ -98,13 +115,16 @@ impl Incoming {
         Self { coords, points, lanes: self.lanes.iter().map(select).collect(), ids: Ragged::default() }
     }
 
+    /// Each run of points on one grid, with their vectors.
+    pub fn runs(&self, dim: usize) -> impl Iterator<Item = (&[RemotePoint], &[f32])> {
+        let mut rest = &self.coords[..];
+        let runs = self.points.chunk_by(|a, b| a.grid == b.grid);
+        runs.map(move |run| (run, rest.split_off(..run.len() * dim).expect("each has a vector")))
+    }
+
     /// The form in which a later task gets them.
     pub fn store(self, dim: usize) -> RemotePoints {
-        let mut rest = &self.coords[..];
-        let write = |run: &[RemotePoint]| {
-            write_vectors(dim, run[0].grid, rest.split_off(..run.len() * dim).expect("each has a vector"))
-        };
-        let vectors = self.points.chunk_by(|a, b| a.grid == b.grid).map(write).collect();
+        let vectors = self.runs(dim).map(|(run, coords)| write_vectors(dim, run[0].grid, coords)).collect();
         RemotePoints {
             points: self.points,
             vectors,

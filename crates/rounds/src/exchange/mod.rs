@@ -26,7 +26,8 @@
 //! | `profile`, `balance` | The choice of rules: by two regions alone, or by `price` and `balance` where regions have parts or segments. |
 //! | `support` | The stages `sketch` and `send`. |
 //! | `send`, `levels` | `refine`, `shrink` and `complete`; the rough distances. |
-//! | `receive`, `candidates`, `incoming`, `answers` | `match`, `measure`, `answer` and `join`; their search, their state and their reply. |
+//! | `matching` | `match`, and the scouts that can search for it. |
+//! | `receive`, `candidates`, `incoming`, `answers` | `measure`, `answer` and `join`; the search, the state and the reply of every pass. |
 //! | `crowds` | What a receiver keeps of a point's pairs, when they are very many. |
 //! | `ties` | `merge` and `resolve`. |
 //!
@@ -45,6 +46,7 @@ mod candidates;
 mod crowds;
 mod incoming;
 mod levels;
+mod matching;
 mod profile;
 mod receive;
 mod rule;
@@ -54,8 +56,9 @@ mod ties;
 mod tuning;
 
 pub use balance::{balance, price};
+pub use matching::{match_sketches, scout_match};
 pub use profile::{profile_rows, profile_stride, region_sample_max, send_profiles};
-pub use receive::{answer, join, match_sketches, measure};
+pub use receive::{answer, join, measure};
 pub use send::{complete, refine, shrink};
 pub use support::send_support;
 pub use ties::{load_found, merge, resolve};

@@ -6,8 +6,8 @@ use std::sync::Mutex;
 use kestrel_codec::{Grid, complete, read_flags, read_numbers, refine, write_flags, write_numbers};
 use kestrel_task::messages::{
     ANSWERS, DETAILS, Details, ESTIMATES, Estimates, Ids, MATCHED, MEASURED, OWN_RULES, RECEIVED_IDS,
-    REFINEMENTS, REVERSE_BOUNDS, REVERSE_MATCHES, Refinements, ReverseBounds, SENT_IDS, SUPPORT, SURVIVORS,
-    Support, Survivors, TOLD, lane_key,
+    REFINEMENTS, REVERSE_BOUNDS, REVERSE_MATCHES, Refinements, ReverseBounds, Rules, SENT_IDS, SUPPORT,
+    Support, TOLD, lane_key,
 };
 use kestrel_task::{Channel, Result, TaskOutput};
 use rayon::prelude::*;
@@ -23,40 +23,9 @@ use super::rule::Rule;
 use super::support::read_support;
 use super::tuning;
 use crate::Context;
+use crate::light::checksum;
 use crate::radius::length;
 use crate::region::Segment;
-
-/// The `Match` stage: searches for coarse sketches.
-pub fn match_sketches(context: Context) -> Result<TaskOutput> {
-    let (files, dim, (segment, _)) = (context.files, context.spec.dim, Segment::of_part(context)?);
-    let mut messages = SUPPORT.read(files, context.index)?;
-    // When this task is redone and its survivors are safe, the other sketches are known to have no candidate.
-    let mut earlier = Vec::new();
-    for &(sender, _) in messages.iter().filter(|_| !files.wants(SURVIVORS.kind)) {
-        earlier.extend(SURVIVORS.read_one(files, sender)?.map(|survivors| (sender, survivors)));
-    }
-    let earlier_of =
-        |sender| earlier.binary_search_by_key(&sender, |known| known.0).ok().map(|at| &earlier[at].1);
-    messages.retain(|&(sender, _)| earlier.is_empty() || earlier_of(sender).is_some());
-    let open = |sender, rule, message: &Support| {
-        let all = open_support(dim, rule, message)?;
-        Ok(match earlier_of(sender) {
-            Some(Survivors(flags)) => all.select(dim, &read_flags(flags, all.points.len())),
-            None => all,
-        })
-    };
-    let close = |Block { sender, incoming, .. }, lanes: Vec<Shortlists>| {
-        let incoming = Incoming { lanes, ..incoming };
-        let flags = incoming.survivors();
-        let kept = || (sender, incoming.select(dim, &flags).store(dim));
-        flags.contains(&true).then(|| ((sender, Survivors(write_flags(&flags))), kept()))
-    };
-    let (replies, kept): (Vec<_>, Vec<_>) =
-        receive(segment, Pass::Coarse, messages, open, close)?.into_iter().flatten().unzip();
-    SURVIVORS.write(files, replies)?;
-    MATCHED.write(files, kept)?;
-    Ok(TaskOutput::default())
-}
 
 /// The `Measure` stage: tests the candidates of refined sketches, and bounds their distances for both ends.
 pub fn measure(context: Context) -> Result<TaskOutput> {
@@ -75,7 +44,7 @@ pub fn measure(context: Context) -> Result<TaskOutput> {
     let mut messages = REFINEMENTS.read(files, context.index)?;
     messages.sort_by_key(|(_, message)| Reverse(message.bits.len()));
     let (replies, kept, reverse): (Vec<_>, Vec<_>, Vec<_>) =
-        receive(segment, Pass::Refined, messages, open, close)?.into_iter().flatten().collect();
+        Reception::load(segment, Pass::Refined)?.run(messages, open, close)?.into_iter().flatten().collect();
     ESTIMATES.write(files, replies)?;
     MEASURED.write(files, kept)?;
     write_by_lane(segment, REVERSE_BOUNDS, reverse, |bounds| !bounds.pairs.is_empty())?;
@@ -106,73 +75,99 @@ pub fn join(context: Context) -> Result<TaskOutput> {
     answer_whole(segment, Pass::Direct, SUPPORT.read(context.files, context.index)?, open)
 }
 
-/// Runs a pass over a task's messages, a *wave* of senders at a time, so that memory does not grow with the traffic.
-/// `open` decodes one sender's points, and `close` takes what was collected for them in each segment. Its results are returned by sender.
-///
-/// A pass that searches has one wave at a time, which all threads share. The later passes mostly test stored candidates, a
-/// block at a time, and blocks differ greatly in size. So each thread takes waves of its own, unless each would load
-/// the segments again. The largest messages had then better come first.
-fn receive<M: Send + Sync, C: Collector, T: Send>(
-    segment: Segment,
+/// What a task needs of its own region in order to receive points.
+pub struct Reception<'a> {
+    /// The task's segment.
+    pub segment: Segment<'a>,
     pass: Pass,
-    messages: Vec<(u32, M)>,
-    open: impl Fn(u32, Rule, &M) -> Result<Incoming> + Sync,
-    close: impl Fn(Block, Vec<C>) -> T + Sync,
-) -> Result<Vec<T>> {
-    let Segment { context, layout, .. } = segment;
-    // Every segment that has points wrote the same rules.
-    let Some((_, rules)) = OWN_RULES.read(context.files, 0)?.pop() else { return Ok(Vec::new()) };
-    let open = |&(sender, ref message): &(u32, M)| {
-        let place = rules.borders.binary_search_by_key(&(sender / layout.segments), |rule| rule.0);
-        let rule = place.map_or(Rule::default(), |at| Rule::new(rules.borders[at].1, rules.borders[at].2));
-        Ok(Block { sender, rule, incoming: open(sender, rule, message)? })
-    };
-    let only = (layout.segments == 1).then(|| Receiver::load(segment, pass)).transpose()?;
-    let (waves, threads) = match only.is_some() && matches!(pass, Pass::Refined | Pass::Completed) {
-        true => (rayon::current_num_threads(), 1),
-        false => (1, rayon::current_num_threads()),
-    };
-    let points_max = tuning::wave_points(context.spec, layout, pass == Pass::Coarse, threads);
-    let messages = Mutex::new(messages.into_iter());
-    let next_wave = || {
-        let mut blocks: Vec<Block> = Vec::new();
-        while blocks.iter().map(|block| block.incoming.points.len()).sum::<usize>() < points_max {
-            let next = Vec::from_iter(messages.lock().expect("no user panics").by_ref().take(threads));
-            if next.is_empty() {
-                break;
+    /// `None` if the region has no points.
+    rules: Option<Rules>,
+    /// The region's segment, if it has points and only one. That stays in memory from wave to wave.
+    only: Option<Receiver<'a>>,
+}
+
+impl<'a> Reception<'a> {
+    /// Reads the region's files.
+    pub fn load(segment: Segment<'a>, pass: Pass) -> Result<Self> {
+        // Every segment that has points wrote the same rules.
+        let rules = OWN_RULES.read(segment.context.files, 0)?.pop().map(|(_, rules)| rules);
+        let only = (rules.is_some() && segment.layout.segments == 1).then(|| Receiver::load(segment, pass));
+        Ok(Self { segment, pass, rules, only: only.transpose()? })
+    }
+
+    /// A checksum of the task's number and the region's index, radii and rules, from which its ranks follow. A scout's is that of the task that it serves.
+    pub fn checksum(&self) -> Result<u64> {
+        let only = self.only.as_ref().map(Receiver::checksum).transpose()?;
+        Ok(checksum(&(self.segment.context.index, &self.rules, only)))
+    }
+
+    /// Runs a pass over a task's messages, a *wave* of senders at a time, so that memory does not grow with the traffic.
+    /// `open` decodes one sender's points, and `close` takes what was collected for them in each segment. Its results are returned by sender.
+    ///
+    /// A pass that searches has one wave at a time, which all threads share. The later passes mostly test stored candidates, a
+    /// block at a time, and blocks differ greatly in size. So each thread takes waves of its own, unless each would load
+    /// the segments again. The largest messages had then better come first.
+    pub fn run<M: Send + Sync, C: Collector, T: Send>(
+        &self,
+        messages: Vec<(u32, M)>,
+        open: impl Fn(u32, Rule, &M) -> Result<Incoming> + Sync,
+        close: impl Fn(Block, Vec<C>) -> T + Sync,
+    ) -> Result<Vec<T>> {
+        let Self { segment, pass, rules: Some(ref rules), ref only } = *self else { return Ok(Vec::new()) };
+        let Segment { context, layout, .. } = segment;
+        let open = |&(sender, ref message): &(u32, M)| {
+            let place = rules.borders.binary_search_by_key(&(sender / layout.segments), |rule| rule.0);
+            let rule =
+                place.map_or(Rule::default(), |at| Rule::new(rules.borders[at].1, rules.borders[at].2));
+            Ok(Block { sender, rule, incoming: open(sender, rule, message)? })
+        };
+        let (waves, threads) = match only.is_some() && matches!(pass, Pass::Refined | Pass::Completed) {
+            true => (rayon::current_num_threads(), 1),
+            false => (1, rayon::current_num_threads()),
+        };
+        let points_max = tuning::wave_points(context.spec, layout, pass.is_coarse(), threads);
+        let messages = Mutex::new(messages.into_iter());
+        let next_wave = || {
+            let mut blocks: Vec<Block> = Vec::new();
+            while blocks.iter().map(|block| block.incoming.points.len()).sum::<usize>() < points_max {
+                let next = Vec::from_iter(messages.lock().expect("no user panics").by_ref().take(threads));
+                if next.is_empty() {
+                    break;
+                }
+                blocks.extend(next.par_iter().map(open).collect::<Result<Vec<_>>>()?);
             }
-            blocks.extend(next.par_iter().map(open).collect::<Result<Vec<_>>>()?);
-        }
-        context.check_cancelled().map(|()| Some(blocks).filter(|blocks| !blocks.is_empty()))
-    };
-    let run_waves = |_| {
-        let mut closed = Vec::new();
-        while let Some(mut blocks) = next_wave()? {
-            let mut found = Vec::from_iter(blocks.iter().map(|_| Vec::new()));
-            for segment in segment.siblings() {
-                let next = found
-                    .iter_mut()
-                    .map(|lanes: &mut Vec<C>| lanes.last_mut().map_or_else(C::default, C::next));
-                let collected = match &only {
-                    Some(receiver) => receiver.find(&blocks, next.collect(), threads)?,
-                    None => Receiver::load(segment, pass)?.find(&blocks, next.collect(), threads)?,
-                };
-                found.iter_mut().zip(collected).for_each(|(lanes, collected)| lanes.push(collected));
-                blocks.iter_mut().for_each(|block| block.incoming.forget_candidates(segment.lane));
+            context.check_cancelled().map(|()| Some(blocks).filter(|blocks| !blocks.is_empty()))
+        };
+        let run_waves = |_| {
+            let mut closed = Vec::new();
+            while let Some(mut blocks) = next_wave()? {
+                let mut found = Vec::from_iter(blocks.iter().map(|_| Vec::new()));
+                for segment in segment.siblings() {
+                    let next = found
+                        .iter_mut()
+                        .map(|lanes: &mut Vec<C>| lanes.last_mut().map_or_else(C::default, C::next));
+                    let collected = match only {
+                        Some(receiver) => receiver.find(&blocks, next.collect(), threads)?,
+                        None => Receiver::load(segment, pass)?.find(&blocks, next.collect(), threads)?,
+                    };
+                    found.iter_mut().zip(collected).for_each(|(lanes, collected)| lanes.push(collected));
+                    blocks.iter_mut().for_each(|block| block.incoming.forget_candidates(segment.lane));
+                }
+                let blocks = blocks.into_par_iter().zip(found).with_max_len(1);
+                closed.par_extend(blocks.map(|(block, lanes)| (block.sender, close(block, lanes))));
             }
-            let blocks = blocks.into_par_iter().zip(found).with_max_len(1);
-            closed.par_extend(blocks.map(|(block, lanes)| (block.sender, close(block, lanes))));
-        }
-        Ok(closed)
-    };
-    let closed: Vec<_> = (0..waves).into_par_iter().with_max_len(1).map(run_waves).collect::<Result<_>>()?;
-    let mut closed = Vec::from_iter(closed.into_iter().flatten());
-    closed.sort_by_key(|(sender, _)| *sender);
-    Ok(closed.into_iter().map(|(_, closed)| closed).collect())
+            Ok(closed)
+        };
+        let closed: Vec<_> =
+            (0..waves).into_par_iter().with_max_len(1).map(run_waves).collect::<Result<_>>()?;
+        let mut closed = Vec::from_iter(closed.into_iter().flatten());
+        closed.sort_by_key(|(sender, _)| *sender);
+        Ok(closed.into_iter().map(|(_, closed)| closed).collect())
+    }
 }
 
 /// Opens a message of the first pass.
-fn open_support(dim: usize, rule: Rule, message: &Support) -> Result<Incoming> {
+pub fn open_support(dim: usize, rule: Rule, message: &Support) -> Result<Incoming> {
     read_support(dim, &message.runs, rule).ok_or_else(|| SUPPORT.malformed())
 }
 
@@ -357,7 +352,7 @@ fn answer_whole<M: Send + Sync>(
         Ok((told, reverse, (sender, Ids(block.incoming.ids.into_values()))))
     };
     let (told, reverse, ids): (Vec<_>, Vec<_>, Vec<_>) =
-        receive(segment, pass, messages, open, close)?.into_iter().collect::<Result<_>>()?;
+        Reception::load(segment, pass)?.run(messages, open, close)?.into_iter().collect::<Result<_>>()?;
     let (replies, exact): (Vec<_>, Vec<_>) = told.into_iter().flatten().unzip();
     if precision != Precision::Exact {
         TOLD.write(context.files, exact)?;

@@ -7,8 +7,8 @@ use kestrel_codec::{
 use kestrel_search::{Index, Points};
 use kestrel_task::messages::{
     COMPLETED, DETAILS, Details, ESTIMATES, Estimates, FINAL_RADII, HOME_RADII, Ids, Outgoing, REFINED,
-    REFINEMENTS, REQUESTS, REVERSE_BOUNDS, Radii, Refinements, Requests, ReverseBounds, SENT, SENT_IDS,
-    SHRUNK, SURVIVORS, Shrunk, Survivors, lane_key,
+    REFINEMENTS, REQUESTS, REVERSE_BOUNDS, Refinements, Requests, ReverseBounds, SENT, SENT_IDS, SHRUNK,
+    SURVIVORS, Shrunk, Survivors, lane_key,
 };
 use kestrel_task::{Result, TaskOutput};
 use rayon::prelude::*;
@@ -16,7 +16,7 @@ use rayon::prelude::*;
 use super::incoming::write_identities;
 use super::levels::Levels;
 use crate::Context;
-use crate::radius::{code_above, length};
+use crate::radius::{code_above, length, pack_radii};
 use crate::region::Segment;
 
 /// The `Refine` stage: sends more bits of the sketches that have candidates.
@@ -75,7 +75,7 @@ pub fn shrink(context: Context) -> Result<TaskOutput> {
     reverse.sort_unstable_by_key(|bounds| bounds.sender);
     REQUESTS.write(files, reverse.into_par_iter().filter_map(request).collect::<Vec<_>>())?;
     SHRUNK.write(files, heard.into_par_iter().map(|heard| heard.judge(&radii)).collect::<Vec<_>>())?;
-    FINAL_RADII.write(files, [(segment.lane, Radii(radii))])?;
+    FINAL_RADII.write(files, [(segment.lane, pack_radii(&radii))])?;
     Ok(TaskOutput::default())
 }
 

@@ -6,8 +6,8 @@ use kestrel_codec::{Grid, read_flags, read_numbers, write_flags, write_numbers, 
 use kestrel_partition::{Plan, Strips, Walk};
 use kestrel_search::Points;
 use kestrel_task::messages::{
-    HOME_RADII, OWN_RULES, Outgoing, PART_RADII, RANKS, RULES, Radii, Ranks, RemotePoint, SENT, SUPPORT,
-    Support, SupportRun, lane_key,
+    HOME_RADII, OWN_RULES, Outgoing, PART_RADII, RANKS, RULES, Ranks, RemotePoint, SENT, SUPPORT, Support,
+    SupportRun, lane_key,
 };
 use kestrel_task::{Exchange, Result, TaskOutput};
 use rayon::prelude::*;
@@ -18,7 +18,7 @@ use super::profile::agree;
 use super::rule::Rule;
 use super::tuning;
 use crate::Context;
-use crate::radius::{FINAL, length};
+use crate::radius::{FINAL, length, pack_radii};
 use crate::region::Segment;
 
 /// Positions that one thread walks the plan for at a time.
@@ -66,7 +66,7 @@ pub fn send_support(context: Context) -> Result<TaskOutput> {
     OWN_RULES.write(files, [(0, rules)])?;
     RANKS.write(files, ranks.into_iter().flatten())?;
     SENT.write(files, sent)?;
-    HOME_RADII.write(files, [(lane, Radii(radii))])?;
+    HOME_RADII.write(files, [(lane, pack_radii(&radii))])?;
     Ok(TaskOutput { copies, ..TaskOutput::default() })
 }
 
@@ -172,15 +172,13 @@ pub fn write_runs(points: &Points, crossings: &[Crossing]) -> (Vec<SupportRun>, 
             sent.grids.push(grid.map(|grid| grid.exponent));
             sent.radii.push(crossing.radius);
         }
-        let radii = run.iter().map(|crossing| crossing.radius);
-        SupportRun {
-            count: run.len(),
-            grid: grid.map(|grid| grid.exponent),
-            vectors: write_vectors(dim, grid.map(|grid| grid.exponent), &known),
-            errors: write_numbers(&errors),
-            are_queries: write_flags(&Vec::from_iter(radii.clone().map(|radius| radius != FINAL))),
-            radii: write_numbers(&Vec::from_iter(radii.filter(|&radius| radius != FINAL))),
-        }
+        encode_run(
+            dim,
+            grid.map(|grid| grid.exponent),
+            &known,
+            &errors,
+            run.iter().map(|crossing| crossing.radius),
+        )
     };
     let runs = crossings.chunk_by_mut(|a, b| a.grid == b.grid).map(&mut write_run).collect();
     (runs, sent)
@@ -222,6 +220,32 @@ fn pick<T: Copy>(values: &[T], width: usize, order: &[u32]) -> Vec<T> {
     let mut picked = Vec::with_capacity(order.len() * width);
     order.iter().for_each(|&row| picked.extend_from_slice(&values[row as usize * width..][..width]));
     picked
+}
+
+fn encode_run(
+    dim: usize,
+    grid: Option<i8>,
+    known: &[f32],
+    errors: &[u32],
+    radii: impl Iterator<Item = u32> + Clone,
+) -> SupportRun {
+    SupportRun {
+        count: known.len() / dim,
+        grid,
+        vectors: write_vectors(dim, grid, known),
+        errors: write_numbers(errors),
+        are_queries: write_flags(&Vec::from_iter(radii.clone().map(|radius| radius != FINAL))),
+        radii: write_numbers(&Vec::from_iter(radii.filter(|&radius| radius != FINAL))),
+    }
+}
+
+/// Encodes some of the points that [`read_support`] gave, so that it gives just those.
+pub fn rewrite_support(dim: usize, incoming: &Incoming) -> Vec<SupportRun> {
+    let encode = |(run, known): (&[RemotePoint], _)| {
+        let errors = Vec::from_iter(run.iter().map(|point| point.error));
+        encode_run(dim, run[0].grid, known, &errors, run.iter().map(|point| point.radius))
+    };
+    incoming.runs(dim).map(encode).collect()
 }
 
 /// As the receiver: the points of a message that crossed a border with this rule. `None` if it is malformed.

@@ -9,6 +9,7 @@ use rayon::prelude::*;
 
 use crate::SHARDS;
 use crate::job::{Job, deal, spec};
+use crate::scouts::assert_leads_change_nothing;
 use crate::shapes::{Random, Shape};
 
 /// The radius of a scene, in a cloud whose width is about 2.
@@ -183,6 +184,7 @@ fn has_the_lists_of_one_region(seed: u64) -> bool {
         let file = FileId { kind: Kind::Matched, index: task.index };
         assert!(job.attempt(task, &[Kind::Survivors]).1.get(&file) == job.disk.get(&file), "seed {seed}");
     }
+    assert_leads_change_nothing(&mut job, &format!("seed {seed}"));
     job.digest() == Job::run(shards, spec(k, Some(1))).digest()
 }
 

@@ -168,15 +168,19 @@ impl Job {
             self.graph.stages().get(self.stages_run).filter(|spec| spec.stage <= last).cloned()
         {
             self.stages_run += 1;
-            for task in (0..self.graph.tasks(spec.stage)).map(|index| TaskId { stage: spec.stage, index }) {
-                if spec.idle_without.is_none_or(|kind| self.has_input(task, kind)) {
-                    let (output, outputs) = self.attempt(task, &[]);
-                    self.disk.extend(outputs);
-                    if let Some(plan) = &output.plan {
-                        self.graph = Graph::new(&self.spec, Some(plan));
-                    }
-                    self.outcomes.insert(task, output);
+            self.run_stage(spec.stage);
+        }
+    }
+
+    pub fn run_stage(&mut self, stage: Stage) {
+        for task in (0..self.graph.tasks(stage)).map(|index| TaskId { stage, index }) {
+            if self.graph.spec(stage).idle_without.is_none_or(|kind| self.has_input(task, kind)) {
+                let (output, outputs) = self.attempt(task, &[]);
+                self.disk.extend(outputs);
+                if let Some(plan) = &output.plan {
+                    self.graph = Graph::new(&self.spec, Some(plan));
                 }
+                self.outcomes.insert(task, output);
             }
         }
     }

@@ -8,6 +8,7 @@ use kestrel_task::{JobSpec, Scoring, Stage};
 use xxhash_rust::xxh3::Xxh3;
 
 use crate::job::{File, Job, deal, spec};
+use crate::scouts::{assert_leads_change_nothing, scouted_shape};
 use crate::shapes::{Random, SHAPES, Shape};
 
 fn fingerprint(file: &File) -> u64 {
@@ -46,11 +47,20 @@ fn print_fingerprints() {
     {
         let scores = Some(if max_replication.is_some() { Scoring::Combined } else { Scoring::Lof });
         let spec = JobSpec { workers: 4, max_replication, segments, parts, scores, ..spec(7, regions) };
-        let job = Job::run_through(last, deal(&shape.points(&mut Random(7), rows, dim), 3), spec);
+        let mut job = Job::run_through(last, deal(&shape.points(&mut Random(7), rows, dim), 3), spec);
+        if last == Stage::Scores {
+            assert_leads_change_nothing(&mut job, &format!("{shape:?}"));
+        }
         job.disk.iter().for_each(|(id, file)| println!("= {shape:?} {rows} {id} {}", fingerprint(file)));
         job.outcomes.iter().for_each(|(task, output)| println!("= {shape:?} {rows} {task} {output:?}"));
         kinds.extend(job.disk.keys().map(|id| id.kind));
         listed.extend(job.graph.stages().iter().flat_map(|spec| spec.outputs.clone()));
+    }
+    for seed in 0..6 * SHAPES.len() {
+        scouted_shape(seed)
+            .disk
+            .iter()
+            .for_each(|(id, file)| println!("= {seed} {id} {}", fingerprint(file)));
     }
     for kind in &listed {
         assert!(kinds.contains(kind), "no job here writes {kind:?}");

@@ -6,6 +6,7 @@ mod clusters;
 mod ids;
 mod job;
 mod kernels;
+mod scouts;
 #[path = "../../../search/tests/shapes/mod.rs"]
 mod shapes;
 mod shares;

@@ -19,7 +19,7 @@ use std::time::Instant;
 use cpu_time::ProcessTime;
 use kestrel_tables::Input as Dataset;
 use kestrel_task::{
-    FileId, Graph, Input, JobSpec, PlanSummary, QuerySet, Result, Scoring, Stage, TaskError, TaskId,
+    FileId, Graph, Input, JobSpec, Kind, PlanSummary, QuerySet, Result, Scoring, Stage, TaskError, TaskId,
     TaskOutput,
 };
 use serde::{Deserialize, Serialize};
@@ -177,6 +177,9 @@ pub fn run(
     let (mut graph, mut stages_run) = (graph_of(None), 0);
     while let Some(stage) = graph.stages().get(stages_run).map(|spec| spec.stage) {
         stages_run += 1;
+        for scouts in forced_scouts(&graph, stage) {
+            job.run_stage(&graph, scouts, metrics.plan())?.iter().for_each(|receipt| metrics.add(receipt));
+        }
         for receipt in job.run_stage(&graph, stage, metrics.plan())? {
             metrics.add(&receipt);
             if let Some(plan) = receipt.outcome.iter().find_map(|output| output.plan.as_ref()) {
@@ -193,6 +196,14 @@ pub fn run(
         )));
     }
     Ok(metrics.report(&graph, started.elapsed().as_secs_f64(), 1))
+}
+
+/// The optional stages to run before `stage`. There are none unless `KESTREL_SCOUTS` is set, which is for tests and fuzzers:
+/// in one process scouts only add work, about a fifth. See `journal/light-copies.md`.
+fn forced_scouts(graph: &Graph, stage: Stage) -> Vec<Stage> {
+    let scouts = graph.scouts(stage).next().filter(|_| std::env::var_os("KESTREL_SCOUTS").is_some());
+    let lighten = scouts.filter(|_| stage == Stage::Search).map(|_| Stage::Lighten);
+    lighten.into_iter().chain(scouts.map(|spec| spec.stage)).collect()
 }
 
 /// Refuses a limit that is too small to plan the job in, and names one that will do.
@@ -378,6 +389,11 @@ impl Job<'_, '_> {
 
 /// The inputs of `stage` that no later stage reads.
 fn last_inputs(graph: &Graph, stage: Stage) -> impl Iterator<Item = Input> {
-    let is_last = move |input: &Input| graph.readers(input.kind()).all(|reader| reader.stage <= stage);
+    // The optional stages are listed last, but run in between.
+    let is_required = graph.stages().iter().any(|spec| spec.stage == stage);
+    let is_last = move |input: &Input| match input.kind() {
+        Kind::LightCopy => stage == Stage::ScoutMatch,
+        kind => is_required && graph.readers(kind).all(|reader| reader.stage <= stage),
+    };
     graph.spec(stage).inputs.iter().copied().filter(is_last)
 }

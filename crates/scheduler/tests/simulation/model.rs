@@ -235,7 +235,7 @@ impl Model {
                     (0..self.graph.tasks(stage))
                         .for_each(|index| sum.into_iter().for_each(|s| note(index, kind, s)));
                 }
-                Input::Earlier(_) => {}
+                Input::Earlier(_) | Input::Leads(_) => {}
             }
         }
         for (read, index) in reads.into_iter().zip(0..) {

@@ -28,6 +28,7 @@ use serde::{Deserialize, Serialize};
 
 use super::axes::{self, Axes};
 use super::{LEAF, Matrix, sample};
+use crate::ROUND_UP;
 use crate::simd::{Floats, Ints, LANES, Simd, TUNED_DIM, gather_tile, specialised};
 
 pub(crate) const RADIUS_STEPS: f32 = 8000.0;
@@ -39,12 +40,17 @@ pub(crate) const AXES_BLOCK: usize = 8;
 /// Turning costs the square of this. Further coordinates are only centred and scaled.
 const TURNED_MAX: usize = 64;
 const SAMPLE: usize = 512;
+/// Filters take a blur as so much longer, which covers all rounding of it, and that of [`Frame::least_squared`].
+const BLUR_SLACK: f64 = 1.001;
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Frame {
     pub centre: Vec<f32>,
-    /// The distance from the centre to the patch's farthest vector.
+    /// The distance from the centre to the patch's farthest vector, with any blur.
     pub radius: f64,
+    /// In a [light copy](crate::light), the farthest that a vector lies from the one that it stands for. Otherwise zero.
+    #[serde(skip)]
+    pub blur: f64,
     /// The root of the steps in a unit of length; the scale itself may not fit an f32.
     root_scale: f32,
     /// For each block of axes and each turned coordinate, that coordinate's weight in each axis.
@@ -57,20 +63,32 @@ impl Frame {
     /// The centre and scale of a frame for these vectors; [`Frame::fit`] adds the axes.
     #[inline(always)]
     pub fn around<S: Simd>(simd: S, patch: Matrix) -> Self {
+        Self::around_blurred(simd, patch, 0.0)
+    }
+
+    #[inline(always)]
+    fn around_blurred<S: Simd>(simd: S, patch: Matrix, blur: f64) -> Self {
         let chosen = sample(patch.len(), SAMPLE);
         let mut sums = vec![0.0; patch.dim];
         for &row in &chosen {
             sums.iter_mut().zip(patch.row(row)).for_each(|(sum, &value)| *sum += f64::from(value));
         }
         let mut centre: Vec<f32> = sums.iter().map(|sum| (sum / chosen.len() as f64) as f32).collect();
-        let mut radius = farthest(simd, patch, &centre);
+        let mut radius = farthest(simd, patch, &centre) + blur * BLUR_SLACK;
         if radius > f64::from(f32::MAX) / 2.0 {
             // Subtracting any other centre could overflow.
             centre.fill(0.0);
-            radius = farthest(simd, patch, &centre);
+            radius = farthest(simd, patch, &centre) + blur * BLUR_SLACK;
         }
         let root_scale = (f64::from(RADIUS_STEPS) / radius.max(1e-45)).sqrt() as f32;
-        Self { centre, radius, root_scale, axes: Vec::new(), extents: Vec::new() }
+        Self { centre, radius, blur, root_scale, axes: Vec::new(), extents: Vec::new() }
+    }
+
+    /// Keeps only the axes, and becomes the frame of vectors that each stand for one up to `blur` away.
+    #[inline(always)]
+    pub fn refit<S: Simd>(&mut self, simd: S, patch: Matrix, blur: f64) {
+        *self = Self { axes: std::mem::take(&mut self.axes), ..Self::around_blurred(simd, patch, blur) };
+        self.fit_extents(simd, patch);
     }
 
     /// Finds the axes and extents, and returns each vector's first 16 coordinates in steps.
@@ -88,7 +106,12 @@ impl Frame {
         };
         self.axes =
             axes.chunks(AXES_BLOCK).flat_map(|block| (0..turned).map(|at| weights(block, at))).collect();
+        self.fit_extents(simd, patch)
+    }
 
+    #[inline(always)]
+    fn fit_extents<S: Simd>(&mut self, simd: S, patch: Matrix) -> Vec<[i16; LANES]> {
+        let turned = self.turned();
         let mut extents = vec![[simd.splat(f32::MAX), simd.splat(f32::MIN)]; turned];
         let (mut tile, mut centred) =
             (vec![Floats::default(); patch.dim], vec![Floats::default(); patch.dim]);
@@ -155,6 +178,27 @@ impl Frame {
     pub fn margin(&self) -> f32 {
         let turned = self.turned() as f32;
         (self.centre.len() as f32).sqrt() + (3.0 + (turned + 1.0) * turned.sqrt()) / 512.0 + 0.5
+    }
+
+    /// The blur in steps, rounded up. It is within the radius, so it cannot overflow.
+    pub fn blur_steps(&self) -> f32 {
+        (self.blur * BLUR_SLACK * f64::from(self.root_scale) * f64::from(self.root_scale)) as f32
+    }
+
+    /// The least squared distance to a vector, given that to the one that stands for it here.
+    #[inline(always)]
+    pub fn least_squared(&self, squared: f64) -> f64 {
+        if self.blur == 0.0 {
+            return squared;
+        }
+        let least = (squared.sqrt() / ROUND_UP - self.blur).max(0.0);
+        least * least
+    }
+
+    /// The inverse: no vector here that is farther than this has a least distance within `reach`.
+    #[inline(always)]
+    pub fn blurred(&self, reach: f64) -> f64 {
+        if self.blur == 0.0 { reach } else { reach * ROUND_UP * ROUND_UP + self.blur * BLUR_SLACK }
     }
 
     /// Multiplying a length by this twice gives steps.

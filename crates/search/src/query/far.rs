@@ -30,7 +30,8 @@ pub(super) trait Seeker {
 }
 
 /// A query as a distant patch sees it.
-struct Bearing {
+struct Bearing<'a> {
+    frame: &'a Frame,
     /// The image of its direction, each word in every lane.
     words: Vec<Ints>,
     /// In units of length.
@@ -52,7 +53,7 @@ pub(super) fn offer<S: Simd>(
 ) {
     let frame = &patch.frame;
     let (distance, slack) = (squared_distance(vector, &frame.centre).sqrt(), slack(vector.len()));
-    if distance / slack - frame.radius * slack > seeker.reach() * slack {
+    if distance / slack - frame.radius * slack > frame.blurred(seeker.reach()) * slack {
         return;
     }
     let (bearing, tiles) = (Bearing::new(simd, frame, vector, distance), patch.tiles(simd, points));
@@ -83,9 +84,9 @@ fn slack(dim: usize) -> f64 {
     1.0 + (dim / 2 + 8) as f64 * f64::EPSILON
 }
 
-impl Bearing {
+impl<'a> Bearing<'a> {
     #[inline(always)]
-    fn new<S: Simd>(simd: S, frame: &Frame, vector: &[f32], distance: f64) -> Self {
+    fn new<S: Simd>(simd: S, frame: &'a Frame, vector: &[f32], distance: f64) -> Self {
         let (dim, shrink) = (vector.len(), f64::from(RADIUS_STEPS) / distance);
         let mut centred = Vec::with_capacity(dim);
         for (&value, &centre) in vector.iter().zip(&frame.centre) {
@@ -98,14 +99,14 @@ impl Bearing {
         let mut words = vec![Ints::default(); dim.div_ceil(2)];
         frame.round(simd, &centred, &mut image, &mut words);
         let root_scale = f64::from(frame.root_scale());
-        Self { words, distance, scale: root_scale * root_scale, margin: frame.margin().into() }
+        Self { frame, words, distance, scale: root_scale * root_scale, margin: frame.margin().into() }
     }
 
     /// A computed lead under this is out of reach. Minus infinity if the reach is infinite.
     #[inline(always)]
     fn lead_needed(&self, reach: f64) -> f32 {
         let slack = slack(2 * self.words.len());
-        let (distance, reach) = (self.distance / slack, reach * slack);
+        let (distance, reach) = (self.distance / slack, self.frame.blurred(reach) * slack);
         let lead = (distance - reach) * (distance + reach) / (2.0 * distance);
         (lead * self.scale - 3.0 * self.margin) as f32
     }

@@ -11,6 +11,7 @@ use std::sync::OnceLock;
 use rayon::prelude::*;
 
 use super::far::{self, Seeker};
+use super::leads::least_squared;
 use super::mask::{GroupMask, Mask, kept_leaves};
 use super::probes::{DISTANCE_MAX, ONE_WAY, Probes, limits_for};
 use super::queries::Queries;
@@ -150,7 +151,8 @@ impl<'a> Join<'a> {
                 std::array::from_fn(|index| entries[index.min(entries.len() - 1)] & !REPEATED);
             let distances = points.squared_distances(simd, self.queries.row(query as u32), &rows);
             for (position, squared) in rows.into_iter().zip(distances).take(entries.len()) {
-                if ball.matches(squared, self.radii[position as usize]) {
+                let matches = |squared| ball.matches(squared, self.radii[position as usize]);
+                if matches(squared) || matches(least_squared(self.search.patches, position, squared)) {
                     row.matches.push((position, squared));
                 }
             }

@@ -16,6 +16,8 @@
 //!
 //! The range [`join`] shares steps 1 and 2, and can [`mask`] points out of them.
 //!
+//! A light copy finds [`leads`] by steps 1 to 3, and its owner takes step 4.
+//!
 //! Patches between which boxes rule out next to nothing are [`partners`], and compared [`both_ways`] instead.
 //! Among wide vectors, a [`product`] of all pairs may take the place of this whole *tree*.
 
@@ -24,6 +26,7 @@ mod boxes;
 mod column;
 mod far;
 mod join;
+mod leads;
 mod mask;
 mod partners;
 mod planes;
@@ -82,7 +85,11 @@ pub(crate) struct Wanted<'a> {
     pub flags: Option<&'a [bool]>,
 }
 
-impl Wanted<'_> {
+impl<'a> Wanted<'a> {
+    pub fn new(positions: Range<usize>, flags: Option<&'a [bool]>) -> Self {
+        Self { positions: positions.start as u32..positions.end as u32, flags }
+    }
+
     /// The wanted positions among the copies of an entry.
     #[inline(always)]
     pub fn among(&self, points: Matrix, entry: u32) -> impl Iterator<Item = u32> {
@@ -130,19 +137,30 @@ struct Worker<'a> {
 impl<'a> Search<'a> {
     /// Fills the rows of every batch. `None` if cancelled.
     pub fn run<S: Simd>(self, simd: S, batches: &[Batch<'a>], lists: &mut Lists) -> Option<()> {
-        let (k, stripes, idle) = (lists.k, lists.stripes(), Mutex::new(Vec::new()));
+        let (k, stripes) = (lists.k, lists.stripes());
+        self.each_batch(batches, |worker, batch| worker.answer(simd, batch, k, &stripes))?;
+        drop(stripes);
+        if self.partners.pairs.is_empty() { Some(()) } else { both_ways::complete(simd, self, lists) }
+    }
+
+    /// What `answer` gives for each batch. `None` if it ever gives that.
+    fn each_batch<T: Send>(
+        self,
+        batches: &[Batch<'a>],
+        answer: impl Fn(&mut Worker<'a>, &Batch<'a>) -> Option<T> + Sync,
+    ) -> Option<Vec<T>> {
+        let idle = Mutex::new(Vec::new());
         self.progress.asked.fetch_add(batches.len(), Relaxed);
-        // Rayon starts threads far apart, so they seldom wait for each other to build a patch's tiles.
-        batches.par_iter().with_max_len(1).try_for_each(|batch| {
+        let answer = |batch| {
             let reused = idle.lock().expect("only pushed to and popped").pop();
             let mut worker = reused.unwrap_or_else(|| Worker::new(self));
-            worker.answer(simd, batch, k, &stripes)?;
+            let answer = answer(&mut worker, batch)?;
             self.progress.answered.fetch_add(1, Relaxed);
             idle.lock().expect("only pushed to and popped").push(worker);
-            Some(())
-        })?;
-        drop((stripes, idle));
-        if self.partners.pairs.is_empty() { Some(()) } else { both_ways::complete(simd, self, lists) }
+            Some(answer)
+        };
+        // Rayon starts threads far apart, so they seldom wait for each other to build a patch's tiles.
+        batches.par_iter().with_max_len(1).map(answer).collect()
     }
 }
 
@@ -233,7 +251,7 @@ impl<'a> Worker<'a> {
         let patch = &search.patches[number];
         probes.aim(simd, &patch.frame, queries, shortlists.reaches());
         for &query in &probes.far {
-            let mut seeker = FarQuery { shortlists, query: query as usize };
+            let mut seeker = FarQuery { shortlists, query: query as usize, frame: &patch.frame };
             vectorised!(
                 simd,
                 far::offer(

@@ -31,29 +31,37 @@ pub(super) struct Ruler {
     root_scale: f32,
     root_step: f32,
     margin: f32,
+    /// A light copy's blur, in steps. Reaches and lower bounds allow for it, so they hold for the owner's vectors.
+    /// Upper bounds are those of the copy's own.
+    blur: f32,
 }
 
 impl Ruler {
     pub fn of(frame: &Frame) -> Self {
-        Self { root_scale: frame.root_scale(), root_step: frame.root_scale().recip(), margin: frame.margin() }
+        Self {
+            root_scale: frame.root_scale(),
+            root_step: frame.root_scale().recip(),
+            margin: frame.margin(),
+            blur: frame.blur_steps(),
+        }
     }
 
     /// What [`Ruler::steps`] adds to [`Ruler::bare_steps`].
     pub fn margin(self) -> f32 {
-        self.margin
+        self.margin + self.blur
     }
 
     /// The farthest that the image of a point within reach can be from the query's, in steps.
     #[inline(always)]
     pub fn steps<S: Simd>(self, simd: S, reaches: Floats) -> Floats {
         let root_scale = simd.splat(self.root_scale);
-        simd.mul_add(simd.mul(reaches, root_scale), root_scale, simd.splat(self.margin))
+        simd.mul_add(simd.mul(reaches, root_scale), root_scale, simd.splat(self.margin()))
     }
 
     /// Lengths in steps, with no margin, and no more than any two images are apart.
     #[inline(always)]
     pub fn bare_steps<S: Simd>(self, simd: S, lengths: Floats) -> Floats {
-        simd.min(Self { margin: 0.0, ..self }.steps(simd, lengths), simd.splat(DISTANCE_MAX))
+        simd.min(Self { margin: 0.0, blur: 0.0, ..self }.steps(simd, lengths), simd.splat(DISTANCE_MAX))
     }
 
     /// The limit for each reach.
@@ -67,7 +75,7 @@ impl Ruler {
     pub fn bounds<S: Simd>(self, simd: S, squared: Floats) -> [Floats; 2] {
         let (steps, margin, root_step) =
             (simd.root(squared), simd.splat(self.margin), simd.splat(self.root_step));
-        let lower = simd.mul(simd.mul(simd.sub(steps, margin), root_step), root_step);
+        let lower = simd.mul(simd.mul(simd.sub(steps, simd.splat(self.margin())), root_step), root_step);
         let upper = simd.mul(simd.mul(simd.add(steps, margin), root_step), root_step);
         [lower, simd.add(upper, simd.splat(f32::from_bits(1)))]
     }

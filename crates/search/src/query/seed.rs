@@ -39,7 +39,7 @@ pub(super) fn from_home<S: Simd>(simd: S, worker: &mut Worker, home: &Patch, ent
             let nearest = nearest_in_buckets(simd, tiles, leaves.clone(), bucket, probes, tile);
             merge_into(simd, &mut smallest[..keep.div_ceil(TOGETHER)], nearest);
         }
-        shortlists.seed(tile, probes.ruler.bounds(simd, smallest.as_flattened()[keep - 1])[1]);
+        shortlists.bound(simd, tile, probes.ruler.bounds(simd, smallest.as_flattened()[keep - 1])[1]);
     }
 }
 

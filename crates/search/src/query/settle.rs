@@ -143,6 +143,12 @@ impl<'a> Ranking<'a> {
         self.squared.resize(self.len.max(FEW), 0.0);
     }
 
+    /// The squared distance of the point that has so many before it, if there is one.
+    #[inline(always)]
+    pub fn squared(&self, place: usize) -> Option<f64> {
+        self.squared[..self.len].get(place).copied()
+    }
+
     #[inline(always)]
     pub fn write(&self, row: u32, writer: &mut RowWriter) {
         if self.len > 0 {

@@ -10,9 +10,10 @@
 //! and later *absorbed* for a tile of queries at once. All must be absorbed before the next patch.
 
 use super::far::Seeker;
+use super::leads::Scouting;
 use super::probes::Ruler;
 use super::settle::Ranking;
-use crate::layout::Matrix;
+use crate::layout::{Frame, Matrix};
 use crate::patch::REPEATED;
 use crate::simd::{
     Eight, Floats, Ints, LANES, Lanes, Simd, first_lanes, merge_into, prefetch_row, set_bits, vectorised,
@@ -39,6 +40,8 @@ pub(super) struct Shortlists<'a> {
     lengths: Vec<Ints>,
     absorbed: Vec<Ints>,
     ranking: Ranking<'a>,
+    /// Set in a light copy, before each batch.
+    pub scouting: Option<Scouting<'a>>,
 }
 
 /// The part of the shortlists that finds are appended to.
@@ -78,6 +81,7 @@ impl<'a> Shortlists<'a> {
             lengths: Vec::new(),
             absorbed: Vec::new(),
             ranking: Ranking::new(points, ids),
+            scouting: None,
         }
     }
 
@@ -86,7 +90,10 @@ impl<'a> Shortlists<'a> {
     pub fn reset(&mut self, keep: usize, vectors: &[&'a [f32]], limit_squared: impl Fn(usize) -> f64) {
         let tiles = vectors.len().div_ceil(LANES);
         (self.keep, self.depth) = (keep, keep.div_ceil(8));
-        self.places = (2 * keep.div_ceil(LANES) + 2) * LANES;
+        self.places = match self.scouting {
+            Some(scouting) => (scouting.crowd + keep / 2 + ROOM + 1).next_multiple_of(LANES),
+            None => (2 * keep.div_ceil(LANES) + 2) * LANES,
+        };
         self.queries.clear();
         self.queries.extend(
             vectors.iter().enumerate().map(|(query, &vector)| (vector, (limit_squared(query), u64::MAX))),
@@ -113,10 +120,15 @@ impl<'a> Shortlists<'a> {
         &self.reaches
     }
 
-    /// Sets the reaches of a tile of queries that have no limits.
+    /// Shrinks the reaches of a tile of queries, given distances within which each has `keep` points.
     #[inline(always)]
-    pub fn seed(&mut self, tile: usize, reaches: Floats) {
-        self.reaches[tile] = reaches;
+    pub fn bound<S: Simd>(&mut self, simd: S, tile: usize, mut reaches: Floats) {
+        if let Some(Scouting { margin, .. }) = self.scouting {
+            // The factor and the last term make up for rounding, here and in the limit of the leads.
+            let (factor, least) = (simd.splat(1.0 + 4.0 * f32::EPSILON), simd.splat(f32::from_bits(1)));
+            reaches = simd.add(simd.mul(simd.add(reaches, simd.splat(margin)), factor), least);
+        }
+        self.reaches[tile] = simd.min(self.reaches[tile], reaches);
     }
 
     #[inline(always)]
@@ -169,7 +181,8 @@ impl<'a> Shortlists<'a> {
     fn shrink<S: Simd>(&mut self, simd: S, tile: usize, new_uppers: Eight) {
         let uppers = &mut self.uppers[tile * self.depth..][..self.depth];
         merge_into(simd, uppers, new_uppers);
-        self.reaches[tile] = simd.min(self.reaches[tile], uppers.as_flattened()[self.keep - 1]);
+        let reaches = uppers.as_flattened()[self.keep - 1];
+        self.bound(simd, tile, reaches);
     }
 
     /// Records that all of a tile's finds are absorbed, and leaves room for more.
@@ -185,7 +198,11 @@ impl<'a> Shortlists<'a> {
     #[inline(always)]
     fn make_room<S: Simd>(&mut self, simd: S, query: usize) {
         let length = self.prune::<S, true>(simd, query);
-        if 2 * length > self.keep + self.places - ROOM {
+        if let Some(scouting) = self.scouting {
+            if length > scouting.crowd {
+                self.keep_crowd(simd, scouting, query, length);
+            }
+        } else if 2 * length > self.keep + self.places - ROOM {
             let (entries, lowers) =
                 candidates_of(&mut self.candidates, self.places, query).split_at_mut(self.places);
             let best = self.ranking.best_entries(
@@ -204,6 +221,26 @@ impl<'a> Shortlists<'a> {
                 *limit = if last < *limit { last } else { *limit };
             }
         }
+    }
+
+    /// Cuts a scout's `length` candidates down to a crowd. No point beyond those can matter.
+    #[inline(always)]
+    fn keep_crowd<S: Simd>(&mut self, simd: S, scouting: Scouting, query: usize, length: usize) {
+        *lane_mut(&mut self.lengths, query) = scouting.crowd as i32;
+        // Among near-duplicates, nothing can come before the crowd that was kept the last time.
+        if self.queries[query].1.0 == 0.0 {
+            return;
+        }
+        let (entries, lowers) =
+            candidates_of(&mut self.candidates, self.places, query).split_at_mut(self.places);
+        let (vector, (limit, _)) = &mut self.queries[query];
+        let crowd =
+            scouting.nearest_crowd(simd, self.points, vector, bytemuck::cast_slice(&entries[..length]));
+        for (place, &(squared, entry)) in crowd.iter().enumerate() {
+            (entries[place], lowers[place]) = (entry as i32, bounds(squared)[0].to_bits() as i32);
+        }
+        *limit = limit.min(crowd[crowd.len() - 1].0);
+        *lane_mut(&mut self.reaches, query) = lane(&self.reaches, query).min(bounds(*limit)[1]);
     }
 
     /// Drops the candidates that are out of reach, and counts the rest. Their lower bounds are lost
@@ -229,7 +266,7 @@ impl<'a> Shortlists<'a> {
 
     /// Offers vectors by their exact distances, for a query that is too far from their patch for its frame.
     #[inline(always)]
-    fn offer_exactly<S: Simd>(&mut self, simd: S, query: usize, entries: &[u32]) {
+    fn offer_exactly<S: Simd>(&mut self, simd: S, query: usize, frame: &Frame, entries: &[u32]) {
         let vector = self.queries[query].0;
         for entries in entries.chunks(8) {
             let rows: [u32; 8] =
@@ -238,8 +275,9 @@ impl<'a> Shortlists<'a> {
             let (reach, limit) = (lane(&self.reaches, query), self.queries[query].1);
             let (mut found, mut within) = ([simd.splat(f32::INFINITY); 3], 0);
             for (index, (&entry, squared)) in entries.iter().zip(squared).enumerate() {
-                if (squared, self.ids[rows[index] as usize]) <= limit && bounds(squared)[0] <= reach {
-                    [found[0].0[index], found[1].0[index]] = bounds(squared);
+                let least = frame.least_squared(squared);
+                if (least, self.ids[rows[index] as usize]) <= limit && bounds(least)[0] <= reach {
+                    [found[0].0[index], found[1].0[index]] = [bounds(least)[0], bounds(squared)[1]];
                     (found[2].0[index], within) = (f32::from_bits(entry), within | 1 << index);
                 }
             }
@@ -256,20 +294,25 @@ impl<'a> Shortlists<'a> {
         }
     }
 
-    /// The query's answer, once every patch has been visited. Queries are settled in order, so that the
-    /// next one's candidates can be fetched meanwhile.
+    /// The entries that are within the query's reach once every patch has been visited. Queries are taken in order, so that
+    /// the next one's can be fetched meanwhile.
     #[inline(always)]
-    pub fn settle<S: Simd>(&mut self, simd: S, query: usize) -> &mut Ranking<'a> {
+    pub fn candidates<S: Simd>(&mut self, simd: S, query: usize) -> &[u32] {
         for next in query + usize::from(query > 0)..self.queries.len().min(query + 2) {
             let count = self.prune::<S, false>(simd, next);
             for &entry in &candidates_of(&mut self.candidates, self.places, next)[..count] {
                 prefetch_row(simd, self.points.coords, self.points.dim, entry as u32 & !REPEATED);
             }
         }
-        let (vector, (limit_squared, _)) = self.queries[query];
-        let entries =
-            &candidates_of(&mut self.candidates, self.places, query)[..lane(&self.lengths, query) as usize];
+        let count = lane(&self.lengths, query) as usize;
+        bytemuck::cast_slice(&candidates_of(&mut self.candidates, self.places, query)[..count])
+    }
 
+    /// The query's answer, which is the first of its [`Self::candidates`].
+    #[inline(always)]
+    pub fn settle<S: Simd>(&mut self, simd: S, query: usize) -> &mut Ranking<'a> {
+        let (count, (vector, (limit_squared, _))) = (self.candidates(simd, query).len(), self.queries[query]);
+        let entries = &candidates_of(&mut self.candidates, self.places, query)[..count];
         self.ranking.rank(simd, vector, bytemuck::cast_slice(entries), limit_squared, self.keep);
         &mut self.ranking
     }
@@ -279,6 +322,7 @@ impl<'a> Shortlists<'a> {
 pub(super) struct FarQuery<'a, 'b> {
     pub shortlists: &'b mut Shortlists<'a>,
     pub query: usize,
+    pub frame: &'b Frame,
 }
 
 impl Seeker for FarQuery<'_, '_> {
@@ -290,7 +334,7 @@ impl Seeker for FarQuery<'_, '_> {
 
     #[inline(always)]
     fn offer<S: Simd>(&mut self, simd: S, entries: &[u32]) {
-        self.shortlists.offer_exactly(simd, self.query, entries);
+        self.shortlists.offer_exactly(simd, self.query, self.frame, entries);
     }
 }
 

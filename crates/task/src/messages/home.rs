@@ -151,10 +151,23 @@ pub struct HomeLists {
 /// From `home` or `search` to the segment's `sketch` or `send`, under key 0.
 pub const PART_RADII: Channel<Radii> = Channel::new(Kind::PartRadii);
 /// All the parts' radii together, from `sketch` or `send` to the region's later tasks, keyed by lane.
-pub const HOME_RADII: Channel<Radii> = Channel::new(Kind::HomeRadii);
+pub const HOME_RADII: Channel<PackedRadii> = Channel::new(Kind::HomeRadii);
 /// The same once they have shrunk, from `shrink` to the region's `answer`, keyed by lane.
-pub const FINAL_RADII: Channel<Radii> = Channel::new(Kind::FinalRadii);
+pub const FINAL_RADII: Channel<PackedRadii> = Channel::new(Kind::FinalRadii);
 
 /// For consecutive positions, the code of a radius beyond which no neighbour lies; zero where the list is final.
 #[derive(Serialize, Deserialize)]
 pub struct Radii(#[serde(with = "raw")] pub Vec<u32>);
+
+/// The [`Radii`] of a whole segment, in about a byte each, since each of the region's helpers gets them all.
+#[derive(Default, Serialize, Deserialize)]
+pub struct PackedRadii {
+    /// How many there are.
+    pub count: usize,
+    /// Their codes, in runs of a fixed length.
+    pub runs: Vec<RadiusRun>,
+}
+
+/// Numbers: the codes of some consecutive radii.
+#[derive(Serialize, Deserialize)]
+pub struct RadiusRun(#[serde(with = "raw")] pub Vec<u8>);

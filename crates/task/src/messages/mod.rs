@@ -5,12 +5,14 @@
 
 mod exchange;
 mod home;
+mod light;
 mod planning;
 mod queries;
 mod scores;
 
 pub use exchange::*;
 pub use home::*;
+pub use light::*;
 pub use planning::*;
 pub use queries::*;
 pub use scores::*;
