@@ -3,6 +3,7 @@
 #![allow(unsafe_code)]
 
 use std::alloc::{GlobalAlloc, Layout, System};
+#[cfg(target_os = "linux")]
 use std::ffi::{c_int, c_void};
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::sync::atomic::{AtomicBool, AtomicUsize};
@@ -124,9 +125,11 @@ pub fn attach<T>(work: impl FnOnce(Python<'_>) -> T) -> T {
     })
 }
 
+#[cfg(target_os = "linux")]
 type Pointer = *mut c_void;
 
 /// The linker puts this in the place of `pthread_create` throughout the engine, Rayon and Tokio included: see `build.rs`.
+#[cfg(target_os = "linux")]
 #[unsafe(no_mangle)]
 unsafe extern "C" fn __wrap_pthread_create(
     thread: Pointer,
@@ -203,6 +206,7 @@ unsafe impl GlobalAlloc for Allocator {
 }
 
 /// Has the system's allocator return large blocks as they are freed if memory `is_short`, and otherwise keep them.
+#[cfg_attr(not(target_env = "gnu"), expect(unused_variables))]
 pub fn set_system_retention(is_short: bool) {
     // The two ends of the range within which glibc moves these limits by itself.
     let bytes = if is_short { 128 << 10 } else { 32 << 20 };

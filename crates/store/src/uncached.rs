@@ -8,6 +8,7 @@ use std::fs::File;
 use std::io;
 use std::path::Path;
 
+#[cfg(target_os = "linux")]
 use rustix::fs::{Advice, AtFlags, OFlags, StatxFlags};
 
 use crate::Result;
@@ -22,6 +23,7 @@ pub(crate) struct Uncached<'a> {
 
 impl<'a> Uncached<'a> {
     /// This may change the mode of `file`, which is then good for no other read.
+    #[cfg(target_os = "linux")]
     pub fn new(file: &'a File) -> io::Result<Self> {
         let alignment = direct_alignment(file);
         match alignment {
@@ -29,6 +31,12 @@ impl<'a> Uncached<'a> {
             None => rustix::fs::fadvise(file, 0, None, Advice::DontNeed)?,
         }
         Ok(Self { file, alignment })
+    }
+
+    /// Only a managed cluster reads past the cache, and that needs Linux.
+    #[cfg(not(target_os = "linux"))]
+    pub fn new(_: &'a File) -> io::Result<Self> {
+        Err(io::ErrorKind::Unsupported.into())
     }
 
     pub fn read_at(&self, offset: u64, length: usize) -> Result<Vec<u8>> {
@@ -56,6 +64,7 @@ impl<'a> Uncached<'a> {
 }
 
 /// `None` unless the kernel promises direct I/O for this file, as Linux does since 6.1 for ext4 and XFS.
+#[cfg(target_os = "linux")]
 fn direct_alignment(file: &File) -> Option<usize> {
     let found = rustix::fs::statx(file, "", AtFlags::EMPTY_PATH, StatxFlags::DIOALIGN).ok()?;
     let is_promised = found.stx_mask & StatxFlags::DIOALIGN.bits() != 0 && found.stx_dio_offset_align != 0;

@@ -158,7 +158,8 @@ impl Device {
     fn is_writing(&mut self) -> bool {
         const LATELY: Duration = Duration::from_secs(5);
         const SECTORS_WRITTEN_FIELD: usize = 6;
-        let (major, minor) = (rustix::fs::major(self.number), rustix::fs::minor(self.number));
+        let number = self.number as rustix::fs::Dev;
+        let (major, minor) = (rustix::fs::major(number), rustix::fs::minor(number));
         let counts = fs::read_to_string(format!("/sys/dev/block/{major}:{minor}/stat")).unwrap_or_default();
         let sectors =
             counts.split_whitespace().nth(SECTORS_WRITTEN_FIELD).and_then(|count| count.parse().ok());

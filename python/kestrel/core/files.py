@@ -86,6 +86,8 @@ def write_for_user(path: str | Path, data: bytes) -> None:
 
 def _copy_attributes(source: Path, target: int) -> None:
     """Access lists and labels are among them, and a new file may have inherited others from its folder."""
+    if not hasattr(os, "listxattr"):
+        raise OSError(errno.ENOTSUP, "Python reads a file's attributes only on Linux")
     wanted, inherited = (
         {name: os.getxattr(file, name) for name in os.listxattr(file)} for file in (source, target)
     )

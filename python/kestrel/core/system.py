@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import contextlib
+import functools
 import os
 import resource
 import select
@@ -21,7 +22,10 @@ def _stat(pid: int) -> list[str] | None:
         return None
 
 
-_BOOT = Path("/proc/sys/kernel/random/boot_id").read_text().strip()
+@functools.cache
+def _boot() -> str:
+    """It is read on first use, since a job in one process also imports this module, and may run on macOS."""
+    return Path("/proc/sys/kernel/random/boot_id").read_text().strip()
 
 
 class Process(NamedTuple):
@@ -35,12 +39,12 @@ class Process(NamedTuple):
     def of(pid: int) -> Process:
         """The process that has `pid` now. If there is none, the result is never `alive`."""
         stat = _stat(pid)
-        return Process(pid, f"{_BOOT} {stat[19]}" if stat else "")
+        return Process(pid, f"{_boot()} {stat[19]}" if stat else "")
 
     def _live_stat(self) -> list[str] | None:
         stat = _stat(self.pid)
         # A dying process counts until its last thread is gone, because until then it holds its ports.
-        gone = not stat or f"{_BOOT} {stat[19]}" != self.birth or (stat[0] in "ZX" and stat[17] == "1")
+        gone = not stat or f"{_boot()} {stat[19]}" != self.birth or (stat[0] in "ZX" and stat[17] == "1")
         return None if gone else stat
 
     @property
