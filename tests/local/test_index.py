@@ -25,7 +25,7 @@ SHAPES = {
     "noise": RANDOM.standard_normal((700, 5), np.float32),
     "ties and copies": RANDOM.integers(1, 4, (700, 3)).astype(np.float32),
     "float64": 1 + RANDOM.integers(0, 6, (700, 3)) * 1e-11,
-    "wide": RANDOM.standard_normal((700, 70), np.float32),
+    "wide": RANDOM.standard_normal((700, 100), np.float32),
 }
 NOISE = SHAPES["noise"]
 IDS = RANDOM.permutation(5000)[:600].astype(np.int32)

@@ -33,7 +33,7 @@ pub(crate) const GROUP: usize = LANES * LEAF;
 const PATCH_MAX: usize = 65536;
 
 /// Vectors of so many dimensions are *wide*, and may be searched by a matrix product.
-pub(crate) const WIDE_DIM_MIN: usize = 64;
+pub(crate) const WIDE_DIM_MIN: usize = 96;
 
 /// The most parts into which rows are cut at once.
 const PARTS_MAX: usize = 16;

@@ -16,13 +16,13 @@ use crate::query::{Search, Worker};
 use crate::simd::{Floats, Ints, LANES, Simd, first_lanes, set_bits, vectorised};
 
 /// The cost of a pair beside its bytes: the test of its sum, and its share of loading the panel.
-const PAIR_COST: f64 = 48.0;
+const PAIR_COST: f64 = 64.0;
 /// A pair that passes the panel costs the first, and the second for each dimension.
 const PASSED_COST: [f64; 2] = [4000.0, 6.0];
 /// So many times as many pairs pass as would with the final reaches, since reaches start long and the longer of two counts.
 const EARLY_FACTOR: f64 = 3.0;
-/// The tree's cost for each dimension of a pair that it sieves.
-const TREE_COST: f64 = 1.5;
+/// The tree's cost for each dimension of a pair that its trial sieves. A real batch has a first reach and planes, and sieves fewer.
+const TREE_COST: f64 = 0.75;
 /// No head makes a pair cheaper than this.
 pub(super) const PAIR_COST_MIN: f64 = PAIR_COST + WIDTH_STEP as f64;
 /// The tree rules out next to nothing if a query's reach is this share of the distance within which an eighth of all points lie.
@@ -150,11 +150,8 @@ impl<'a> Survey<'a> {
         let (mut panel, mut passed, count) = (Panel::default(), 0, self.reaches.len());
         for first in (0..points.terms.len()).step_by(PANEL) {
             panel.load(simd, points, first, |_| 0.0);
-            for start in (0..count).step_by(QUERIES) {
-                let rows: [usize; QUERIES] = std::array::from_fn(|at| (start + at).min(count - 1));
-                let masks = panel.sieve(simd, queries, rows, rows.map(|row| self.reaches[row]), &mut []);
-                passed += masks.iter().take(count - start).map(|mask| mask.count_ones()).sum::<u32>();
-            }
+            passed +=
+                panel.sieve(simd, queries, &self.reaches).iter().map(|mask| mask.count_ones()).sum::<u32>();
         }
         f64::from(passed) / (count * points.terms.len()) as f64
     }

@@ -6,11 +6,14 @@ use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 
 use super::Query;
 use super::candidates::{Candidates, Policy};
-use super::panel::{PANEL, Panel, QUERIES};
+use super::panel::{PANEL, Panel, Products, QUERIES};
 use super::tables::Block;
 use crate::query::Search;
 use crate::query::settle::Ranking;
 use crate::simd::{Floats, Ints, LANES, Lanes, Simd, first_lanes, set_bits, vectorised};
+
+/// So many queries are multiplied, and then tested. Their products stay in the first cache, and each loop keeps its values in registers.
+const STRIP: usize = 8 * QUERIES;
 
 /// The lists of a block of queries, to which any thread may add.
 pub(super) struct Asking<'a> {
@@ -66,12 +69,11 @@ pub(super) struct Comparer<'a> {
     policy: Policy<'a>,
     ranking: Ranking<'a>,
     panel: Panel,
-    /// The queries for which some points passed the panel, with those points.
-    hits: Vec<(usize, u64)>,
-    /// The same, pair by pair: [`PANEL`] times the query's row, plus the point's place in the panel.
+    products: [[Products; QUERIES]; STRIP / QUERIES],
+    /// The pairs that passed the panel: [`PANEL`] times the query's row, plus the point's place in the panel.
     pairs: Vec<i32>,
-    /// All the panel's products, if it reads the fine codes.
-    dots: Vec<[Ints; PANEL / LANES]>,
+    /// Their products.
+    dots: Vec<i32>,
     /// To the queries, and to the points.
     offers: [Vec<Offer>; 2],
 }
@@ -79,12 +81,12 @@ pub(super) struct Comparer<'a> {
 impl<'a> Comparer<'a> {
     /// Boxed, to keep it off the stack while rayon recurses.
     pub fn new(search: Search<'a>, policy: Policy<'a>) -> Box<Self> {
-        let (panel, hits, pairs, dots, offers) = Default::default();
+        let (panel, products, pairs, dots, offers) = Default::default();
         Box::new(Self {
             policy,
             ranking: Ranking::new(search.points, search.ids),
             panel,
-            hits,
+            products,
             pairs,
             dots,
             offers,
@@ -93,97 +95,105 @@ impl<'a> Comparer<'a> {
 
     /// Offers each side that asks every row of the other that may be within reach.
     pub fn compare<S: Simd>(&mut self, simd: S, queries: Side, points: Side) {
-        let reads_fine = std::ptr::eq(points.block.coarse(), &points.block.fine);
-        self.dots.resize(if reads_fine { queries.block.len() } else { 0 }, Default::default());
-        self.hits.resize(queries.block.len(), (0, 0));
         for first in (0..points.block.len()).step_by(PANEL) {
             vectorised!(
                 simd,
                 self.panel.load(simd, points.block.coarse(), first, |row| points.reach(row).max(0.0))
             );
-            let hits = vectorised!(
-                simd,
-                self.sieve(simd, queries, points.block, first..points.block.len().min(first + PANEL))
-            );
-            let pairs = vectorised!(simd, self.list_pairs(hits));
+            let pairs = self.sieve(simd, queries, points.block, first..points.block.len().min(first + PANEL));
             vectorised!(simd, self.bound(simd, queries, points, first, pairs));
             self.deliver(simd, 0, queries, points.entries);
             self.deliver(simd, 1, points, queries.entries);
         }
     }
 
-    /// Fills `hits` for the panel of these rows of `points`, and counts them.
-    #[inline(always)]
+    /// Fills `pairs` for the panel of these rows of `points`, and counts them.
     fn sieve<S: Simd>(&mut self, simd: S, queries: Side, points: &Block, panel: Range<usize>) -> usize {
-        let is_diagonal = std::ptr::eq(queries.block, points);
+        let (is_diagonal, codes) = (std::ptr::eq(queries.block, points), queries.block.coarse());
         let (rows, present) =
             (if is_diagonal { panel.end } else { queries.block.len() }, u64::MAX >> (PANEL - panel.len()));
         // What the next steps will read is fetched meanwhile.
-        let ahead = [points.fine.rows(panel.clone()), points.coarse().rows(panel.end..panel.end + PANEL)];
+        let fine =
+            if std::ptr::eq(codes, &queries.block.fine) { &[] } else { points.fine.rows(panel.clone()) };
+        let ahead = [fine, points.coarse().rows(panel.end..panel.end + PANEL)];
         let (mut ahead, mut count) = (ahead.map(|lines| lines.chunks(1 + lines.len() * QUERIES / rows)), 0);
-        for start in (0..rows).step_by(QUERIES) {
-            for lines in &mut ahead[usize::from(!self.dots.is_empty())..] {
-                for line in lines.next().unwrap_or_default() {
-                    simd.prefetch(line);
+        let mut hits = [(0, 0); STRIP];
+        for strip in (0..rows).step_by(STRIP).map(|start| start..rows.min(start + STRIP)) {
+            vectorised!(
+                simd,
+                for (start, products) in strip.clone().step_by(QUERIES).zip(&mut self.products) {
+                    for lines in &mut ahead {
+                        for line in lines.next().unwrap_or_default() {
+                            simd.prefetch(line);
+                        }
+                    }
+                    self.panel.multiply(simd, codes, start, products);
                 }
-            }
-            let (mut chosen, mut reaches) = ([0; QUERIES], [0.0; QUERIES]);
-            for at in 0..QUERIES {
-                chosen[at] = (start + at).min(rows - 1);
-                reaches[at] = queries.reach(chosen[at]);
-            }
-            let masks = self.panel.sieve(simd, queries.block.coarse(), chosen, reaches, &mut self.dots);
-            for (row, mask) in (start..rows).zip(masks) {
-                // Within one block, a row meets only itself and those after it.
-                let skipped = if is_diagonal { row.saturating_sub(panel.start) } else { 0 };
-                let mask = mask & present & u64::MAX << skipped;
-                self.hits[count] = (row, mask);
-                count += usize::from(mask != 0);
-            }
+            );
+            let found = vectorised!(simd, {
+                let mut found = 0;
+                for ((row, terms), products) in
+                    strip.clone().zip(&codes.terms[strip.clone()]).zip(self.products.as_flattened())
+                {
+                    // Within one block, a row meets only itself and those after it.
+                    let skipped = if is_diagonal { row.saturating_sub(panel.start) } else { 0 };
+                    let mask = self.panel.passing(simd, terms, queries.reach(row), products)
+                        & present
+                        & u64::MAX << skipped;
+                    hits[found] = (row, mask);
+                    found += usize::from(mask != 0);
+                }
+                found
+            });
+            count = vectorised!(simd, self.list_pairs(&hits[..found], strip.start, count));
         }
+        self.pairs[count..][..LANES].fill(0);
         count
     }
 
-    /// Fills `pairs`, and counts them. Most hits have few, so four are written whether they exist or not.
+    /// Adds to `count` pairs those of some rows of the strip that begins at `first`, given the points that passed for each.
+    /// Most rows have few, so four are written whether they exist or not.
     #[inline(always)]
-    fn list_pairs(&mut self, hits: usize) -> usize {
-        self.pairs.resize(self.pairs.len().max(hits * PANEL + LANES), 0);
-        let mut count = 0;
-        for &(row, mut mask) in &self.hits[..hits] {
+    fn list_pairs(&mut self, hits: &[(usize, u64)], first: usize, mut count: usize) -> usize {
+        let room = self.pairs.len().max(count + hits.len() * PANEL + LANES);
+        self.pairs.resize(room, 0);
+        self.dots.resize(room, 0);
+        let (pairs, dots) = (&mut self.pairs[..room], &mut self.dots[..room]);
+        for &(row, mut mask) in hits {
+            let products: &[i32; PANEL] = bytemuck::cast_ref(&self.products.as_flattened()[row - first]);
             let end = count + mask.count_ones() as usize;
             while mask != 0 {
-                for pair in &mut self.pairs[count..count + 4] {
-                    *pair = (row * PANEL) as i32 + mask.trailing_zeros() as i32;
+                for (pair, dot) in pairs[count..count + 4].iter_mut().zip(&mut dots[count..count + 4]) {
+                    let place = mask.trailing_zeros() as usize % PANEL;
+                    (*pair, *dot) = ((row * PANEL + place) as i32, products[place]);
                     mask &= mask.wrapping_sub(1);
                 }
                 count += 4;
             }
             count = end;
         }
-        self.pairs[count..][..LANES].fill(0);
         count
     }
 
     /// Fills `offers` from so many pairs, by their fine codes. The panel begins at row `first`.
     #[inline(always)]
     fn bound<S: Simd>(&mut self, simd: S, queries: Side, points: Side, first: usize, count: usize) {
-        let (products, is_diagonal) =
-            (bytemuck::cast_slice::<_, i32>(&self.dots), std::ptr::eq(queries.block, points.block));
+        let is_diagonal = std::ptr::eq(queries.block, points.block);
+        let has_read_fine = std::ptr::eq(points.block.coarse(), &points.block.fine);
         for (chunk, pairs) in
             self.pairs[..count.next_multiple_of(LANES)].as_chunks::<LANES>().0.iter().enumerate()
         {
-            let ([mut rows, mut others, mut dots], mut reaches) =
-                ([Lanes(*pairs); 3], [Floats::default(); 2]);
+            let ([mut rows, mut others], mut reaches) = ([Ints::default(); 2], [Floats::default(); 2]);
             for (lane, &pair) in pairs.iter().enumerate() {
                 let (row, other) = (pair as u32 as usize / PANEL, first + pair as usize % PANEL);
                 (rows.0[lane], others.0[lane]) = (row as i32, other as i32);
                 (reaches[0].0[lane], reaches[1].0[lane]) = (queries.reach(row), points.reach(other));
             }
-            if products.is_empty() {
-                dots = queries.block.fine.dots(simd, rows, (&points.block.fine, others));
+            let dots = if has_read_fine {
+                Lanes(self.dots.as_chunks().0[chunk])
             } else {
-                dots.0.iter_mut().for_each(|pair| *pair = products[*pair as usize]);
-            }
+                queries.block.fine.dots(simd, rows, (&points.block.fine, others))
+            };
             let [lower, upper] = queries.block.fine.bounds(simd, rows, (&points.block.fine, others), dots);
             let present = first_lanes(count - chunk * LANES);
             // A row that meets itself is offered only once.

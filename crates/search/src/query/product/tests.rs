@@ -5,7 +5,7 @@ mod shapes;
 
 use super::codes::{LEVELS, Scaling};
 use super::head::Head;
-use super::panel::{Panel, QUERIES, levels};
+use super::panel::{Panel, levels};
 use super::tables::encode;
 use super::*;
 use crate::layout::Matrix;
@@ -35,7 +35,7 @@ fn passes<S: Simd>(simd: S, pair: [&[f32]; 2], scaling: &Scaling, head: Option<&
         vectorised!(simd, {
             let mut panel = Panel::default();
             panel.load(simd, codes, 0, |_| point);
-            panel.sieve(simd, codes, [0; QUERIES], [query; QUERIES], &mut []).iter().all(|mask| mask & 2 != 0)
+            panel.sieve(simd, codes, &[query])[0] & 2 != 0
         })
     })
 }
@@ -208,7 +208,7 @@ fn a_wrong_guess_is_noticed() {
 #[test]
 fn noise_goes_to_the_product_and_thin_sheets_to_the_tree() {
     for (shape, rows, expected) in [(Shape::Noise, 2000, true), (Shape::Sheets, 60_000, false)] {
-        with_search(shape.points(&mut Random(3), rows, 80), |search, own| {
+        with_search(shape.points(&mut Random(3), rows, 100), |search, own| {
             let ran = with_simd!(Kernel::chosen(), simd => Product::default().run(simd, search, own, &mut Lists::empty(rows, 5)));
             assert_eq!(ran, Some(expected), "{shape:?}");
         });
