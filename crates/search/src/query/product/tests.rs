@@ -99,6 +99,24 @@ fn heads_lose_no_pair_and_rule_out_one_that_is_a_little_farther() {
     }
 }
 
+/// These heads are coded without error, so only the tail's own error keeps the pair.
+#[test]
+fn a_tail_that_cancellation_blurs_loses_no_pair() {
+    let (dim, scaling) = (96, no_scaling(96));
+    let vector = |axis: usize, tail: f32| {
+        Vec::from_iter((0..dim).map(|at| f32::from(at == axis) + tail * f32::from(at == 90)))
+    };
+    let axes = Vec::from_iter((0..32).map(|axis| vector(axis, 0.0)));
+    for (kernel, step) in
+        Kernel::available().into_iter().flat_map(|kernel| (0..30).map(move |step| (kernel, step)))
+    {
+        with_simd!(kernel, simd => {
+            let head = head_of(simd, &Vec::from_iter(axes.iter().map(Vec::as_slice)), &scaling);
+            check_pair(simd, [&vector(0, 1e-3 * step as f32), &vector(0, 0.5)], &scaling, Some(&head));
+        })
+    }
+}
+
 /// Runs `work` with the search of an index of these points, and the batches of all its own.
 fn with_search(points: Points, work: impl Fn(Search, &[Batch])) {
     let index = Index::build(points);
