@@ -4,6 +4,8 @@ import json
 import math
 import multiprocessing
 import pickle
+import subprocess
+import sys
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -237,3 +239,39 @@ def test_the_command_refuses_what_it_cannot_do(options, message, tmp_path, capsy
     np.save(tmp_path / "in.npy", np.zeros((2_000_000, 1), np.uint8))
     assert cli.main(["knn", str(tmp_path / "in.npy"), str(tmp_path / "out"), *options]) == 3
     assert message in capsys.readouterr().err and not (tmp_path / "out").exists()
+
+
+@pytest.mark.parametrize("k", [1, 15, 200])
+def test_a_few_queries_among_many_points_with_ties(k):
+    random = np.random.default_rng(k)
+    points, queries = (
+        random.integers(0, top, (rows, 3)).astype(np.float32) for top, rows in [(60, 150_000), (80, 40)]
+    )
+    found = kestrel.Index(points).search(queries, k)
+    neighbors, distances = brute_force.neighbors(
+        np.arange(len(points)), points, k, range(40), queries=queries
+    )
+    assert np.array_equal(found.neighbors, neighbors) and np.array_equal(found.distances, distances)
+
+
+@pytest.mark.parametrize("shape", ["ties and copies", "wide"])
+@pytest.mark.parametrize("has_queries", [False, True])
+def test_a_small_call_needs_no_plan_and_has_the_same_digest(shape, has_queries):
+    asked = {"ids": IDS, "queries": SHAPES[shape] if has_queries else None}
+    direct, planned = (
+        kestrel.knn(SHAPES[shape][:600], 9, regions=count, **asked).report for count in (None, 2)
+    )
+    assert direct["tasks_run"] == 1 < planned["tasks_run"] and direct["digest"] == planned["digest"]
+
+
+def test_queries_of_bytes_are_never_all_widened():
+    script = """if True:
+        import re, kestrel, numpy as np
+        peak = lambda: int(re.search(r"VmHWM:\\s*(\\d+)", open("/proc/self/status").read())[1]) << 10
+        queries = np.random.default_rng(0).integers(0, 256, (300_000, 1000), np.uint8)
+        before = peak()
+        found = kestrel.knn(queries[::10_000], 1, queries=queries, threads=2, memory="8GiB")
+        assert found.neighbors[::10_000, 0].tolist() == list(range(30))
+        assert peak() - before < 3 * queries.nbytes, (peak() - before) / queries.nbytes
+    """
+    subprocess.run([sys.executable, "-c", script], check=True)

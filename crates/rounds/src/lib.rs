@@ -7,8 +7,8 @@
 //! 4  each stores its last lists, and if asked for, scores them          finish.rs, scores/
 //! ```
 //!
-//! A job with queries has other tasks after `route`, which are in `queries.rs`. One on float64 in memory
-//! searches in a single task, in `float64.rs`. The optional tasks, by which other nodes help a region, are in `light/`.
+//! A job with queries has other tasks after `route`, which are in `queries.rs`. One that needs no plan
+//! searches in a single task, in `unplanned.rs`, or for float64 in `float64.rs`. The optional tasks, by which other nodes help a region, are in `light/`.
 //!
 //! The messages between them are in [`kestrel_task::messages`].
 
@@ -28,11 +28,12 @@ mod repeats;
 mod route;
 mod rows;
 mod scores;
+mod unplanned;
 
-pub use float64::search_float64;
 pub use kestrel_plan::{can_plan_within, sample_rows_max};
 use kestrel_search::{Cancelled, Index};
 use kestrel_task::{Files, JobSpec, Result, Stage, TaskError, TaskId, TaskOutput};
+pub use unplanned::{needs_no_plan, search_unplanned};
 
 /// The job as the planner is told of it, which is without its queries.
 pub fn as_planned(spec: &JobSpec) -> JobSpec {

@@ -9,7 +9,7 @@ use rayon::prelude::*;
 use crate::layout::{Arranged, GROUP, Matrix, arrange};
 use crate::light::LaterCopies;
 use crate::patch::{Patch, REPEATED};
-use crate::query::{Batch, Join, Partners, Product, Progress, Search, Wanted, batch_rows};
+use crate::query::{Batch, Join, Partners, Product, Progress, Search, Wanted, batch_rows, first_limits};
 use crate::simd::{LANES, Simd, prefetch_row, vectorised, with_simd};
 use crate::{Ball, Kernel, Lists, Matches, Omission, Points};
 
@@ -214,6 +214,9 @@ impl Index {
         k: usize,
         cancelled: Cancelled,
     ) -> Option<Lists> {
+        let own = (matrix(&self.points), &self.patches[..]);
+        let tighter = with_simd!(self.kernel, simd => first_limits(simd, own, queries, limits_squared, k));
+        let limits_squared = tighter.as_deref().unwrap_or(limits_squared);
         // A few queries are still shared among all threads.
         let share = queries.len().div_ceil(rayon::current_num_threads()).next_multiple_of(4 * LANES).max(1);
         let batches = patches.flat_map(|rows| rows.chunks(batch_rows(k, queries.dim).min(GROUP).min(share)));

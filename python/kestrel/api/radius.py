@@ -17,8 +17,8 @@ from kestrel.results.pairs import Pairs
 
 #: A pair's row and distance in the engine, and then its row, its id and its distance in arrays.
 _PAIR_BYTES = 8 + 8 + 8 + 4
-#: Arrow's writer of Parquet holds about as much again.
-_PIECE_PAIR_BYTES = 2 * _PAIR_BYTES
+#: The piece before it and Arrow's writer of Parquet each hold about as much again.
+_PIECE_PAIR_BYTES = 3 * _PAIR_BYTES
 #: A piece becomes a row group, which its readers hold whole.
 _PIECE_PAIRS_MAX = 1 << 24
 #: The pairs are estimated from one row in this many, and from at most `_SAMPLE_ROWS_MAX`.

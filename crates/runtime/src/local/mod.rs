@@ -5,9 +5,9 @@
 
 mod budget;
 mod files;
-mod float64;
 mod matrices;
 mod scratch;
+mod unplanned;
 
 use std::ops::Range;
 use std::panic::{AssertUnwindSafe, catch_unwind};
@@ -154,8 +154,9 @@ pub fn run(
     let (started, failed) = (Instant::now(), AtomicBool::new(false));
     let cache = Cache::default();
     let is_float64 = input.is_float64() || queries.is_some_and(Dataset::is_float64);
+    let is_unplanned = is_float64 || matrices.is_some() && kestrel_rounds::needs_no_plan(&spec);
     let job = Job {
-        float64: is_float64.then_some((input, queries)),
+        unplanned: is_unplanned.then_some((input, queries)),
         shards,
         spec,
         folder,
@@ -172,7 +173,7 @@ pub fn run(
 
     let mut metrics = Metrics::new(job.spec.clone());
     let graph_of = |plan: Option<&PlanSummary>| {
-        if is_float64 { float64::graph(&job.spec) } else { Graph::new(&job.spec, plan) }
+        if is_unplanned { unplanned::graph(&job.spec) } else { Graph::new(&job.spec, plan) }
     };
     let (mut graph, mut stages_run) = (graph_of(None), 0);
     while let Some(stage) = graph.stages().get(stages_run).map(|spec| spec.stage) {
@@ -230,8 +231,8 @@ const STACK_BYTES: usize = 16 << 20;
 struct Job<'a, 'm> {
     /// Each shard's input, which is the points or the queries, and its rows there.
     shards: Vec<(&'a Dataset, Range<u64>)>,
-    /// The points and any queries, if either must be searched as float64.
-    float64: Option<(&'a Dataset, Option<&'a Dataset>)>,
+    /// The points and any queries, if one task searches them without a plan.
+    unplanned: Option<(&'a Dataset, Option<&'a Dataset>)>,
     spec: JobSpec,
     folder: &'a Path,
     matrices: Option<&'a Matrices<'m>>,
@@ -324,9 +325,9 @@ impl Job<'_, '_> {
 
     fn run_task(&self, graph: &Graph, spec: &JobSpec, task: TaskId) -> Receipt {
         let (files, start) = (TaskFiles::new(self, graph, task), self.started.elapsed().as_secs_f64());
-        let run = || match self.float64.filter(|_| task.stage == Stage::Home) {
-            Some((points, queries)) => kestrel_rounds::search_float64(spec, &files, points, queries)
-                .map(|output| TaskOutput { plan: Some(float64::plan()), ..output }),
+        let run = || match self.unplanned.filter(|_| task.stage == Stage::Home) {
+            Some((points, queries)) => kestrel_rounds::search_unplanned(spec, &files, points, queries)
+                .map(|output| TaskOutput { plan: Some(unplanned::plan()), ..output }),
             None => kestrel_rounds::run(task, spec, &files),
         };
         let outcome = catch_unwind(AssertUnwindSafe(run))

@@ -1,4 +1,4 @@
-//! The stages of a job on float64 in memory: one search, and then those of any scores.
+//! The stages of a job that has no plan: one search, and then those of any scores.
 
 use kestrel_task::{Forecast, Graph, JobSpec, Kind, Layout, PlanSummary, Stage};
 
@@ -20,7 +20,7 @@ pub(super) fn plan() -> PlanSummary {
     }
 }
 
-/// Its `home` stage is [`kestrel_rounds::search_float64`], which reads no file.
+/// Its `home` stage is [`kestrel_rounds::search_unplanned`], which reads no file.
 pub(super) fn graph(spec: &JobSpec) -> Graph {
     let mut stages = Graph::new(&JobSpec { queries: None, ..spec.clone() }, Some(&plan())).stages().to_vec();
     stages.retain(|spec| spec.stage == Stage::Home || spec.stage >= Stage::ScoreAsk);

@@ -1,0 +1,76 @@
+//! The whole search of a job in one process, as one task, where a plan would gain nothing and the points fit in memory.
+
+use kestrel_search::{Index, Kernel};
+use kestrel_tables::Input;
+use kestrel_task::{Files, JobSpec, Kind, Result, TaskOutput};
+
+use crate::Context;
+use crate::float64::search_float64;
+use crate::rows::{Group, GroupWriter, group_rows};
+
+/// Up to this many points, planning and routing take about as long as the search.
+const FEW_POINTS: u64 = 1 << 16;
+/// From this many dimensions on, regions rule out too little to repay their exchange within one process.
+const WIDE_DIM: usize = 256;
+/// A batch of queries takes about this much, with its lists.
+const BATCH_BYTES: u64 = 128 << 20;
+
+/// A row's vector with its copy and its codes, and its list with the candidates for it.
+fn row_bytes(spec: &JobSpec) -> u64 {
+    (512 + 12 * spec.dim + 40 * spec.list_length()) as u64
+}
+
+/// Whether a job of float32 points is faster without a plan, and the user has asked for none.
+pub fn needs_no_plan(spec: &JobSpec) -> bool {
+    let is_free = spec.regions.or(spec.segments).or(spec.parts).is_none();
+    let fits = spec.points * row_bytes(spec) + 2 * BATCH_BYTES <= spec.worker_memory_bytes;
+    is_free && fits && (spec.points <= FEW_POINTS || spec.dim >= WIDE_DIM)
+}
+
+/// Finds and stores every list, as `home` would for a job of one region. Float64 is always searched in this way.
+pub fn search_unplanned(
+    spec: &JobSpec,
+    files: &dyn Files,
+    points: &Input,
+    queries: Option<&Input>,
+) -> Result<TaskOutput> {
+    if points.is_float64() || queries.is_some_and(Input::is_float64) {
+        return search_float64(spec, files, points, queries);
+    }
+    let (context, k) = (Context { index: 0, spec, files }, spec.list_length());
+    let all = points.read_in_parallel(0..points.rows())?;
+    [points].into_iter().chain(queries).try_for_each(Input::check_ids)?;
+    let index = context.search(|stop| Index::build_with(all, Kernel::chosen(), stop))?;
+    let mut writer = GroupWriter::new(context, Kind::HomeRows);
+    let mut store = |ids: &[u64], lists: kestrel_search::Lists| {
+        let groups = Vec::from_iter(ids.chunks(group_rows(k)).zip((0..).step_by(group_rows(k))));
+        writer.write(&index.points().ids, &groups, |&(ids, first)| {
+            let mut group = Group::with_capacity(ids.len(), k, spec.metric);
+            for (&id, (positions, squared)) in ids.iter().zip((first..).map(|row| lists.row(row))) {
+                group.push(id, k, squared.iter().copied().zip(positions.iter().copied()));
+            }
+            group
+        })
+    };
+    let Some(queries) = queries else {
+        store(
+            &index.points().ids,
+            context.search_visibly(&index, |stop| index.self_neighbours(k, None, stop))?,
+        )?;
+        return writer.finish();
+    };
+    let batches = queries.cut((queries.rows() * (32 + 4 * spec.dim + 12 * k) as u64).div_ceil(BATCH_BYTES));
+    for (number, rows) in batches.iter().enumerate() {
+        let batch = queries.read_in_parallel(rows.clone())?;
+        let lists = context.search(|stop| {
+            let poll = || {
+                files
+                    .searched(((100 * number + usize::from(index.percent_searched())) / batches.len()) as u8);
+                stop()
+            };
+            index.neighbours_of(&batch.coords, &vec![f64::INFINITY; batch.len()], k, &poll)
+        })?;
+        store(&batch.ids, lists)?;
+    }
+    writer.finish()
+}
