@@ -3,6 +3,7 @@
 
     bench/outlier_scores.py planted FOLDER...   # Parquet, with outliers' ids in _planted/*.txt
     bench/outlier_scores.py merchants --seed 1  # made here, with outliers of both kinds
+    bench/outlier_scores.py tills --seed 1      # made here, with faint frauds beside fixed prices
     bench/outlier_scores.py real DATA           # DATA holds the .rda files of R's mlbench; needs pyreadr
     bench/outlier_scores.py noise FOLDER        # how much of the top 1,000 last-bit noise changes
     bench/outlier_scores.py cost FOLDER --job-option=--regions=64
@@ -23,6 +24,7 @@ import kestrel
 import numpy as np
 import pyarrow.parquet as pq
 from kestrel.core.options import SCORINGS
+from kestrel.datasets.generator import popular
 
 DIM = 24
 #: For each world: the dimensions of a merchant, its noise in all others, how many groups of near-duplicates
@@ -112,6 +114,34 @@ def merchants(options) -> None:
         )
 
 
+def make_tills(rng, rows: int, fixed_share: float, shift: float) -> np.ndarray:
+    """Embedded purchases, from shops of which `fixed_share` have only six prices. The last 100 are frauds."""
+    count = 3000
+    shop = popular(rng, count, rows)
+    codes = rng.normal(size=(60, 8))[rng.integers(60, size=count)] + 0.4 * rng.normal(size=(count, 8))
+    varies, width = (
+        (rng.random(count) > fixed_share)[shop, None],
+        (10 ** rng.uniform(-0.7, 0, count))[shop, None],
+    )
+    free = np.where(varies, width * rng.standard_t(5, (rows, 6)), 0)
+    free[:, 0] += 0.5 * popular(rng, 6, rows) * ~varies[:, 0]
+    countries = (0.5 * rng.normal(size=(20, 4)))[popular(rng, 20, rows) * (rng.random(rows) < 0.1)]
+    inputs = np.hstack([codes[shop], free, countries])
+    inputs[-100:] += shift * rng.normal(size=(100, 18))
+    vectors = np.tanh(inputs @ rng.normal(size=(18, 64)) / 18**0.5) @ rng.normal(size=(64, DIM)) / 8
+    return (vectors + 1e-7 * rng.normal(size=vectors.shape)).astype(np.float32)
+
+
+def tills(options) -> None:
+    print(f"Found in the top {options.top:,}, of 100 frauds that lie less far off than many honest purchases")
+    print_header("Shops with fixed prices", "A fraud's shift", *SCORINGS)
+    for number, world in enumerate([(0.3, 0.3), (0.6, 0.3), (0.3, 0.15)]):
+        points = make_tills(np.random.default_rng(options.seed + number), options.points, *world)
+        print_row(
+            *world, *((leaders(points, name, options.top) >= len(points) - 100).sum() for name in SCORINGS)
+        )
+
+
 def labelled(folder: Path) -> Iterator[tuple[str, np.ndarray, np.ndarray, float]]:
     """Each dataset's name, features and rare classes, and the share to which those are thinned."""
     import pyreadr
@@ -182,7 +212,7 @@ def cost(options) -> None:
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
-    commands = {run.__name__: run for run in (planted, merchants, real, noise, cost)}
+    commands = {run.__name__: run for run in (planted, merchants, tills, real, noise, cost)}
     add = parser.add_argument
     add("command", choices=commands)
     add("folders", type=Path, nargs="*")

@@ -50,6 +50,7 @@ as a sketch, and was *lent* whole. *Letters* are blocks of mail, and *tiles* wer
 | [codec](codec.md) | How few bytes can a point travel in? | Predict it from its neighbours and its own earlier coordinates. | Yes. |
 | [settling-early](settling-early.md) | How can a late death cost little? | Store a row as soon as its ball touches no other region. | For regions of one part. Larger ones rely on lent cores and stealing. |
 | [outlier-scores](outlier-scores.md) | Which score survives near-duplicates? | The rarer of a far and a local measure. | Yes. |
+| [frauds-beside-bots](frauds-beside-bots.md) | Why did a fraud beside a bot score last? | A third measure, and no vouching by suspects. | Yes. |
 | [library](library.md) | How do cosine, queries and arrays fit in? | As a way of reading, as stages of their own, and as a sink for rows. | Yes. |
 
 ## The planner

@@ -15,9 +15,12 @@ _HOMES = {
     "Pairs": "kestrel.results.pairs",
     "__version__": "kestrel._native",
     "connect": "kestrel.api.client",
+    "explain": "kestrel.results.folder",
+    "groups": "kestrel.results.folder",
     "knn": "kestrel.api.knn",
     "knn_on_ray": "kestrel.api.ray",
     "outliers": "kestrel.results.folder",
+    "score": "kestrel.results.folder",
 }
 
 __all__ = [name for name in _HOMES if not name.startswith("_")]

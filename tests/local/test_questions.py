@@ -3,6 +3,7 @@
 import csv
 import datetime
 import io
+from collections import Counter
 from decimal import Decimal
 
 import kestrel
@@ -152,10 +153,27 @@ def test_a_list_of_cards_that_could_be_misread_is_refused(tmp_path, data, messag
         (["groups", "--members=3"], 5, "no group 3"),
         (["groups", "--by=price"], 3, "no kept column 'price'"),
         (["explain", "--where=card=nobody"], 5, "no point with card = nobody"),
+        (["score", "late.parquet"], 3, "--points"),
     ],
 )
 def test_a_question_that_makes_no_sense_gets_one_line(ask, command, code, message):
     assert message in ask(*command, code=code)
+
+
+def test_a_group_has_exactly_the_planted_points_and_their_cards(ask, nights, tmp_path):
+    assert [(row["group"], row["points"]) for row in ask("groups")] == [("1", str(BOT)), ("2", str(COPIES))]
+    everyone = []
+    for number, planted in enumerate([transactions()[:BOT], transactions()[BOT : BOT + COPIES]], 1):
+        members = [{"id": int(row["id"]), "card": row["card"]} for row in ask("groups", "--members", number)]
+        assert members == planted.select(["id", "card"]).sort_by("id").to_pylist()
+        counts = Counter(sorted(planted["card"].to_pylist())).most_common()
+        everyone += (
+            expected := [{"group": str(number), "card": card, "count": str(count)} for card, count in counts]
+        )
+        assert ask("groups", "--members", number, "--by=card") == expected
+    assert ask("groups", "--by=card") == everyone
+    ask("report", "--by=card", "-o", page := tmp_path / "page.html")
+    assert f"&lt;i&gt;001 ({everyone[0]['count']})" in page.read_text() and "<i>0" not in page.read_text()
 
 
 def test_a_card_is_explained_by_its_worst_points_and_their_neighbours(ask, nights, ranked):
@@ -181,3 +199,48 @@ def test_a_card_is_explained_by_its_worst_points_and_their_neighbours(ask, night
     assert f"id {ranked[0]['id']} scores" in next(
         iter(ask("explain", f"--where=card={card}", "--format=table")[0])
     )
+
+
+@pytest.mark.parametrize("metric", ["euclidean", "cosine"])
+def test_late_points_get_exact_lists_and_about_the_scores_that_a_new_job_gives(tmp_path, metric):
+    points = np.stack(transactions()["vector"].to_numpy())
+    late = np.vstack(
+        [np.random.default_rng(5).normal(size=(60, 4)), [[-9] * 4, [-9, -9, -9, -8.5], [30, 0, 0, 0]]]
+    ).astype(np.float32)
+    np.save(old := tmp_path / "old.npy", points)
+    assert (
+        cli.main(
+            [
+                "knn",
+                str(old),
+                str(tmp_path / "out"),
+                "--scores",
+                "--quiet",
+                "--regions=3",
+                f"--metric={metric}",
+            ]
+        )
+        == 0
+    )
+    found, exact = (
+        FolderResult(tmp_path / "out").score(late, points=old),
+        kestrel.knn(points, queries=late, metric=metric),
+    )
+    assert found["neighbors"].to_pylist() == exact.neighbors.tolist()
+    assert found["distances"].to_pylist() == exact.distances.tolist()
+    again = kestrel.knn(np.vstack([points, late]), scores=True, metric=metric).scores[ROWS:]
+    assert np.median(abs(np.log2(found["score"].to_numpy() / again))) < 0.25
+    copy, beside, far = found["score"].to_pylist()[-3:]
+    assert copy == 1 and (metric == "cosine" or min(beside, far) > ROWS / 10)
+    with pytest.raises(errors.InputError, match="not those that"):
+        FolderResult(tmp_path / "out").score(late, points=points[1:])
+
+
+def test_honest_late_points_score_high_no_more_often_than_the_jobs_own(tmp_path):
+    """Many of them list only the copies of one vector, which list none of them back."""
+    honest = np.random.default_rng(0).normal(size=(14_000, 4)).astype(np.float32)
+    np.save(old := tmp_path / "old.npy", np.vstack([honest[:10_000], honest[:400].repeat(30, axis=0)]))
+    assert cli.main(["knn", str(old), str(tmp_path / "out"), "--scores", "--quiet"]) == 0
+    scores = FolderResult(tmp_path / "out").score(honest[10_000:], points=old)["score"].to_numpy()
+    least = kestrel.outliers(tmp_path / "out", 100)["score"][-1].as_py()
+    assert 0.005 < (scores >= least).mean() < 0.02

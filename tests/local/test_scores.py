@@ -127,6 +127,22 @@ def test_a_point_with_an_ordinary_k_distance_is_found_beside_a_dense_sheet(accom
     assert 0 in top(found, 50) and found.is_local[0]
 
 
+def test_a_point_beside_a_bot_is_found_though_its_k_distance_is_small():
+    points = np.vstack([cloud(20_000, 8), np.full((601, 8), 5, np.float32)])
+    points[-1, 0] += 0.5
+    found = kestrel.knn(points, scores=True, regions=3)
+    assert found.distances[-1, -1] < found.distances[:20_000, -1].min()
+    assert len(points) - 1 in top(found, 20) and found.is_local[-1]
+
+
+def test_one_odd_point_cannot_vouch_for_another():
+    sheet = 10 + 0.4 * cloud(5000, 8, seed=3) * (np.arange(8) < 2)
+    odd = 10 + np.outer([0.5, 0.9], np.arange(8) == 7)
+    found = kestrel.knn(np.vstack([odd, cloud(20_000, 8), sheet]).astype(np.float32), scores=True, regions=6)
+    assert found.neighbors[1, 0] == 0 and found.distances[1, 0] > found.distances[0, -1] / 2
+    assert {0, 1} <= set(top(found, 50))
+
+
 def test_last_bit_noise_leaves_the_top_alone():
     points = with_groups(0)
     noisy = np.nextafter(points, np.inf * cloud(*points.shape, seed=5))

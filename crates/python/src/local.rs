@@ -12,6 +12,7 @@ use pyo3::prelude::*;
 use crate::buffers::writable;
 use crate::call::interruptible;
 use crate::input::Input;
+use crate::results::stamped;
 
 /// Fills `folder` and returns the report. Options, events and the report are all JSON.
 /// `observe` is called from several threads; if it raises, the job stops and so does this call.
@@ -51,7 +52,7 @@ pub fn run_local(
         let report = crate::allocator::within(options.memory_bytes, || {
             run(&input.0, queries, &options, &folder, matrices.as_ref(), &tell, cancelled)
         })?;
-        Ok(serde_json::to_string(&report).expect("plain data"))
+        Ok(serde_json::to_string(&stamped(report)).expect("plain data"))
     });
     raised.into_inner().map_or(report, Err)
 }

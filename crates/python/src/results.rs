@@ -5,10 +5,25 @@ use std::io::BufWriter;
 use std::path::PathBuf;
 
 use bytes::Bytes;
+use kestrel_scheduler::metrics::Report;
 use kestrel_tables::IdType;
+use kestrel_task::Scoring;
 use pyo3::exceptions::PyValueError;
 use pyo3::prelude::*;
 use pyo3::types::PyBytes;
+use serde::Serialize;
+
+/// The report as it is stored. If the job has scores, it says by which definition.
+pub fn stamped(report: Report) -> impl Serialize {
+    #[derive(Serialize)]
+    struct Stamped {
+        #[serde(flatten)]
+        report: Report,
+        #[serde(skip_serializing_if = "Option::is_none")]
+        score_definition: Option<u32>,
+    }
+    Stamped { score_definition: report.scores.map(|_| Scoring::DEFINITION), report }
+}
 
 /// The Parquet file `rows` with the columns of the Parquet file `more` added.
 #[pyfunction]

@@ -76,6 +76,6 @@ impl Schedule {
     }
 
     fn report(&mut self, seconds: f64) -> PyResult<String> {
-        Ok(guarded(|| encode(&self.0.report(seconds)))?)
+        Ok(guarded(|| encode(&crate::results::stamped(self.0.report(seconds))))?)
     }
 }

@@ -17,6 +17,6 @@ pub use read::{DIM_MAX, Element, IdSource, Input, InputOptions, decode_shard_hea
 pub use read::{HASHED_BLOCK_BYTES, InputFile, hash_blocks};
 pub use write::{EncodedGroup, ResultWriter, Rows, Written, encode_group, encode_shard, shard_head_bytes};
 pub use write::{
-    Reason, Score, StoredRows, attach_columns, cast_ids, cast_ids_in_place, count_rows, fill_scores,
-    write_scores,
+    Reason, Score, ScoreNotes, StoredRows, attach_columns, cast_ids, cast_ids_in_place, count_rows,
+    fill_scores, write_scores,
 };

@@ -5,7 +5,8 @@ use std::io::{Read, Seek, Write};
 
 use bytes::Bytes;
 use kestrel_tables::{
-    Reason, ResultWriter, Rows, Score, StoredRows, attach_columns, encode_group, fill_scores, write_scores,
+    Reason, ResultWriter, Rows, Score, ScoreNotes, StoredRows, attach_columns, encode_group, fill_scores,
+    write_scores,
 };
 
 const K: usize = 7;
@@ -34,7 +35,12 @@ fn scores(groups: [usize; 3]) -> Bytes {
     let score =
         |value: f32| Score { value, reason: if value.fract() == 0.0 { Reason::Local } else { Reason::Far } };
     let groups = groups.map(|count| Vec::from_iter(numbers(count).into_iter().map(score)));
-    write_scores(&mut file, &groups.each_ref().map(Vec::as_slice)).unwrap();
+    write_scores(
+        &mut file,
+        &groups.each_ref().map(Vec::as_slice),
+        ScoreNotes { members: Some(&[(3..40, 1)]), ranks: None },
+    )
+    .unwrap();
     file.into()
 }
 

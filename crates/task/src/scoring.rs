@@ -17,6 +17,11 @@ pub enum Scoring {
     Lof,
 }
 
+impl Scoring {
+    /// Rises whenever a score's definition changes, so that `verify` knows which a stored result has. Reports of the first lack it.
+    pub const DEFINITION: u32 = 2;
+}
+
 /// A connected set of points that lie far closer together than is usual in their dataset.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct DuplicateGroup {

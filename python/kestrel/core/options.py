@@ -18,6 +18,11 @@ SCORINGS = ("combined", "k-distance", "lof")
 SCORING_ALIASES = {"scikit-learn": "lof"}
 
 
+def has_first_scores(report: dict) -> bool:
+    """Whether a result has the default score as it was first defined, which no job computes any more."""
+    return report.get("scores") == "combined" and "score_definition" not in report
+
+
 def whole_number(name: str, value) -> int:
     """The value as a plain `int`, which JSON can carry. It may be one of NumPy's numbers, or a float such as 5.0."""
     if isinstance(value, numbers.Real) and float(value).is_integer():
@@ -52,6 +57,7 @@ class JobOptions:
     `segments` fixes how many indexes each region is stored as, and `parts` how many tasks search each.
     `scores` names one of `SCORINGS`, or is true for the first.
     `insist` runs a plan that is forecast not to fit memory or disk, which is otherwise refused.
+    `on_repeat` is "first" for a cluster's job that counts an id once if several batches have it. "fail" is held as None.
     """
 
     k: int = 20
@@ -62,6 +68,7 @@ class JobOptions:
     parts: int | None = None
     insist: bool = False
     segments: int | None = None
+    on_repeat: str | None = None
 
     def __post_init__(self):
         object.__setattr__(self, "k", whole_number("k", self.k))
@@ -74,6 +81,9 @@ class JobOptions:
         for name, most in [("regions", REGIONS_MAX), ("segments", SEGMENTS_MAX), ("parts", PARTS_MAX)]:
             if (count := getattr(self, name)) is not None and not 1 <= count <= most:
                 raise InputError(f"{name} is {count}: choose from 1 to {most}, or leave it out")
+        if self.on_repeat not in (None, "fail", "first"):
+            raise InputError(f"on repeat is {self.on_repeat!r}: choose fail or first")
+        object.__setattr__(self, "on_repeat", "first" if self.on_repeat == "first" else None)
         if self.scores in (True, False):
             object.__setattr__(self, "scores", SCORINGS[0] if self.scores else None)
         object.__setattr__(self, "scores", SCORING_ALIASES.get(self.scores, self.scores))

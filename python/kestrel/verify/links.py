@@ -19,7 +19,7 @@ from kestrel.errors import WrongResultError
 from kestrel.verify import shuffle
 from kestrel.verify.check import Spread
 from kestrel.verify.progress import titled
-from kestrel.verify.scans import REASONS, THREADS, Piece, Rows, result_rows
+from kestrel.verify.scans import FIRST_COMBINED, REASONS, THREADS, Piece, Rows, result_rows
 from kestrel.verify.shuffle import ELSEWHERE
 
 #: scikit-learn adds this to every mean reachability distance, so that no density is infinite.
@@ -33,6 +33,7 @@ _SHARE_ROWS = 1 << 21
 _ROW_BYTES, _NEIGHBOR_BYTES = 100, 16
 #: What one share or bucket may take where nothing sets a limit.
 STEP_BYTES = 1 << 30
+_COMBINED = ("combined", FIRST_COMBINED)
 _FLOAT32 = np.finfo(np.float32)
 
 
@@ -152,7 +153,7 @@ def check_links(
         return histograms
 
     run(_measure, run(_offer_k_distances))
-    if k and scoring == "combined":
+    if k and scoring in _COMBINED:
         run(_compare_combined, run(_drop_vouched))
     elif k and scoring == "lof":
         run(_compare_lof)
@@ -205,9 +206,9 @@ def _measure(share: _Share, job: _Job, counts: np.ndarray) -> _Step:
         for rows in job.rows(share):
             _locate(rows, ids[k_distances != ELSEWHERE])
     lists = ((rows, _locate(rows, ids)) for rows in job.rows(share))
-    if job.k and job.scoring == "combined":
-        far, local, is_vouched = _combined_measures(k_distances, lists, counts, job.power)
-        handles = {"measures": shuffle.save(share.scratch, f"measures-{share.number}", far, local)}
+    if job.k and job.scoring in _COMBINED:
+        *measures, is_vouched = _combined_measures(k_distances, lists, counts, job)
+        handles = {"measures": shuffle.save(share.scratch, f"measures-{share.number}", *measures)}
         return _Step(share.number, handles, job.offer(share, "vouched", ids, is_vouched))
     if job.k and job.scoring == "lof":
         return _Step(share.number, {}, job.offer(share, "reaches", ids, _mean_reaches(k_distances, lists)))
@@ -220,20 +221,24 @@ def _measure(share: _Share, job: _Job, counts: np.ndarray) -> _Step:
 
 @titled("ranking the measures")
 def _drop_vouched(share: _Share, job: _Job) -> _Step:
-    far, local = shuffle.load(share.scratch, share.measures)
-    local[job.receive(share, share.known_ids()) > 0] = 0
-    handles = {"measures": shuffle.save(share.scratch, f"final-{share.number}", far, local)}
-    return _Step(share.number, handles, histograms=np.array([_histogram(far), _histogram(local)]))
+    vouched_far, far, local, beside = shuffle.load(share.scratch, share.measures)
+    is_vouched = job.receive(share, share.known_ids()) > 0
+    far[is_vouched], local[is_vouched], beside[is_vouched] = vouched_far[is_vouched], 0, 0
+    handles = {"measures": shuffle.save(share.scratch, f"final-{share.number}", far, local, beside)}
+    return _Step(
+        share.number, handles, histograms=np.array([_histogram(each) for each in (far, local, beside)])
+    )
 
 
 @titled("comparing the scores")
 def _compare_combined(share: _Share, job: _Job, counts: np.ndarray) -> _Step:
-    ids, (far, local) = share.known_ids(), shuffle.load(share.scratch, share.measures)
+    ids, (far, local, beside) = share.known_ids(), shuffle.load(share.scratch, share.measures)
     faults = []
     for rows in job.rows(share):
         own = _search(ids, rows.ids)
         as_far = np.maximum(0.75 * job.points / _ranks(far[own], counts[0]), 1)
         as_local = 0.25 * job.points / _ranks(local[own], counts[1])
+        as_local = np.maximum(as_local, 0.125 * job.points / _ranks(beside[own], counts[2]))
         faults += _compare(rows, np.maximum(as_far, as_local).astype(np.float32), as_local > as_far)
     return _Step(share.number, {}, faults=faults)
 
@@ -301,25 +306,41 @@ def _mean_reaches(k_distances: np.ndarray, lists: Iterator[tuple[Rows, _Places]]
 
 
 def _combined_measures(
-    k_distances: np.ndarray, lists: Iterator[tuple[Rows, _Places]], counts: np.ndarray, power: int
+    k_distances: np.ndarray, lists: Iterator[tuple[Rows, _Places]], counts: np.ndarray, job: _Job
 ) -> np.ndarray:
-    """The far and the local measure of each row, and whether a list here vouches for each id, as docs/scores.md
-    defines them. One changed bit in a measure can change a rank, so sums are taken in order."""
-    far, local, is_vouched = measures = np.zeros((3, len(k_distances)), np.float32)
+    """Each row's far measure if it is vouched for, its three measures if not, and whether a list here vouches for each id,
+    as docs/scores.md defines them. One changed bit in a measure can change a rank, so sums are taken in order."""
+    vouched_far, far, local, beside, is_vouched = measures = np.zeros((5, len(k_distances)), np.float32)
+    power, is_first = job.power, job.scoring == FIRST_COMBINED
     usual = (np.flatnonzero(_above(counts) * 10 <= counts.sum())[0].astype(np.uint32) << 16).view(np.float32)
     for rows, places in lists:
         own, theirs = k_distances[places.own], _rounded(k_distances[places.distinct])[places.slots]
-        is_vouched[places.distinct[places.slots[rows.distances > theirs / 2**power]]] = True
-        stand_in = np.minimum(own, usual)[:, None]
-        counted = np.where(32**power * theirs.astype(np.float64) < stand_in, stand_in, theirs)
-        mean = counted.cumsum(axis=1, dtype=np.float64)[:, -1] / counted.shape[1]
-        far[places.own] = (2 * own.astype(np.float64) - np.maximum(mean, stand_in[:, 0])).clip(
-            0, _FLOAT32.max
+        stand_in, wide = np.minimum(own, usual)[:, None], own.astype(np.float64)
+        is_group = 32**power * theirs.astype(np.float64) < stand_in
+        mean = _mean_in_order(np.where(is_group, stand_in, theirs))
+        is_witness = is_first | (wide < 4**power * mean)
+        is_vouched[
+            places.distinct[places.slots[(rows.distances > theirs / 2**power) & is_witness[:, None]]]
+        ] = True
+        around = np.maximum(mean, stand_in[:, 0])
+        vouched_far[places.own] = (2 * wide - around).clip(0, _FLOAT32.max)
+        far[places.own] = (2 * wide - around + (not is_first) * (wide - around).clip(0)).clip(0, _FLOAT32.max)
+        is_apart = 32**power * _rounded(own).astype(np.float64) > usual
+        local[places.own] = is_apart * _ratio_above_one(wide, mean)
+        near = np.flatnonzero(is_apart & is_group.any(axis=1) & (not is_first))
+        beside[places.own[near]] = _ratio_above_one(
+            wide[near], _mean_in_order(np.maximum(theirs[near], usual / 32**power))
         )
-        may_be_odd = (32**power * _rounded(own).astype(np.float64) > usual) & (own > mean)
-        with np.errstate(divide="ignore", invalid="ignore"):
-            local[places.own] = np.where(may_be_odd, own / mean, 0).clip(max=_FLOAT32.max)
     return measures
+
+
+def _mean_in_order(rows: np.ndarray) -> np.ndarray:
+    return rows.cumsum(axis=1, dtype=np.float64)[:, -1] / rows.shape[1]
+
+
+def _ratio_above_one(own: np.ndarray, mean: np.ndarray) -> np.ndarray:
+    with np.errstate(divide="ignore", invalid="ignore"):
+        return np.where(own > mean, own / mean, 0).clip(max=_FLOAT32.max)
 
 
 def _rounded(k_distances: np.ndarray) -> np.ndarray:

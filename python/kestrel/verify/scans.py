@@ -10,12 +10,14 @@ import pyarrow as pa
 import pyarrow.compute as pc
 import xxhash
 
-from kestrel.core.options import SCORINGS
+from kestrel.core.options import SCORINGS, has_first_scores
 from kestrel.errors import WrongResultError
 from kestrel.verify import nearest
 from kestrel.verify.progress import titled
 
 RESULT_COLUMNS = ["id", "neighbors", "distances"]
+#: The default score as it was first defined, which the results of that time keep.
+FIRST_COMBINED = "combined-1"
 SCORE_COLUMNS = ["score", "reason"]
 #: A row's reason is held as its position here.
 REASONS = ("far", "local")
@@ -59,7 +61,7 @@ class Claims:
 
     k: int
     digest: str | None = None
-    #: One of `SCORINGS`, if it has scores.
+    #: One of `SCORINGS` or `FIRST_COMBINED`, if it has scores.
     scoring: str | None = None
     metric: str = "euclidean"
     #: Whether the rows are those of queries from another input.
@@ -73,6 +75,8 @@ class Claims:
         is_checked = scoring in SCORINGS or "duplicate_groups" in report
         # Nor are those of distances that were too large or too small for the lists to hold.
         is_checked &= "scores_scaled_by_power_of_two" not in report
+        if has_first_scores(report):
+            scoring = FIRST_COMBINED
         return Claims(
             report["k"],
             report.get("digest"),

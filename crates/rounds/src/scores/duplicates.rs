@@ -74,6 +74,16 @@ pub fn receive_excess(context: Context) -> Result<FxHashMap<u64, u64>> {
     Ok(excess)
 }
 
+/// Each run of consecutive points that are in one part: the first one's number, how many they are, and the part's id.
+pub fn part_runs(parts: &[DuplicatePart], part_of: &[u32]) -> Vec<(u32, u32, u64)> {
+    let (mut runs, mut first) = (Vec::new(), 0);
+    for run in part_of.chunk_by(|a, b| a == b) {
+        runs.extend(parts.get(run[0] as usize).map(|part| (first, run.len() as u32, part.id)));
+        first += run.len() as u32;
+    }
+    runs
+}
+
 /// A region's parts of groups.
 pub struct Parts {
     pub parts: Vec<DuplicatePart>,

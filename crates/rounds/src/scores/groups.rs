@@ -5,6 +5,7 @@
 //! An ordinary job has one block from each segment, and one pass.
 
 use std::cmp::Reverse;
+use std::collections::BTreeMap;
 
 use kestrel_task::messages::GROUP_PARTS;
 use kestrel_task::{DuplicateGroup, DuplicatePart, Result, Spool};
@@ -49,15 +50,18 @@ pub fn send_parts(context: Context, parts: Vec<DuplicatePart>, points: usize) ->
     GROUP_PARTS.write(context.files, (0..).zip(blocks))
 }
 
+/// For each segment, its parts of the largest groups: the part's id, and the group's number, from 1 for the largest.
+pub type Memberships = BTreeMap<u32, Vec<(u64, u8)>>;
+
 /// Joins all segments' parts, and returns the largest groups of more than k points, largest first, and then by id.
-pub fn largest_groups(context: Context) -> Result<Vec<DuplicateGroup>> {
+pub fn largest_groups(context: Context) -> Result<(Vec<DuplicateGroup>, Memberships)> {
     let (mut parts, mut joins) = receive_parts(context)?;
     while !joins.is_empty() {
         rename_some(&mut parts, &mut joins, entries_max(context))?;
     }
-    let mut largest = Vec::new();
+    let (mut largest, mut added) = (Vec::new(), Parts::new(context.files, batch_items(context)));
     while !parts.is_empty() {
-        for group in add_up_some(&mut parts, entries_max(context))?.into_values() {
+        for group in add_up_some(&mut parts, &mut added, entries_max(context))?.into_values() {
             largest.extend(Some(group).filter(|group| group.points > context.spec.list_length() as u64));
             if largest.len() == 2 * DuplicateGroup::REPORTED_MAX {
                 keep_reported(&mut largest);
@@ -65,7 +69,15 @@ pub fn largest_groups(context: Context) -> Result<Vec<DuplicateGroup>> {
         }
     }
     keep_reported(&mut largest);
-    Ok(largest)
+    let numbers = FxHashMap::from_iter(largest.iter().map(|group| group.id).zip(1..=u8::MAX));
+    let mut memberships = Memberships::new();
+    added.drain(|(part, (segment, id)), _| {
+        if let Some(&number) = numbers.get(&part.id).filter(|_| part.points > 0) {
+            memberships.entry(segment).or_default().push((id, number));
+        }
+        Ok(())
+    })?;
+    Ok((largest, memberships))
 }
 
 fn keep_reported(groups: &mut Vec<DuplicateGroup>) {
@@ -73,8 +85,8 @@ fn keep_reported(groups: &mut Vec<DuplicateGroup>) {
     groups.truncate(DuplicateGroup::REPORTED_MAX);
 }
 
-/// Parts that have the same id belong to one group.
-type Parts<'a> = Spool<'a, DuplicateGroup>;
+/// Parts that have the same id belong to one group. Each comes with its segment, and the id that it has there.
+type Parts<'a> = Spool<'a, (DuplicateGroup, (u32, u64))>;
 /// So do those of two ids that are joined.
 type Joins<'a> = Spool<'a, [u64; 2]>;
 
@@ -86,9 +98,10 @@ fn receive_parts(context: Context<'_>) -> Result<(Parts<'_>, Joins<'_>)> {
         if blocks.is_empty() {
             break;
         }
-        for part in blocks.into_iter().flat_map(|(_, block)| block) {
+        for (segment, part) in blocks.into_iter().flat_map(|(from, block)| std::iter::repeat(from).zip(block))
+        {
             let DuplicatePart { id, points, k_distance, joins: others } = part;
-            parts.push(DuplicateGroup { id, points, k_distance })?;
+            parts.push((DuplicateGroup { id, points, k_distance }, (segment, id)))?;
             others.into_iter().filter(|&other| other != id).try_for_each(|other| joins.push([id, other]))?;
         }
     }
@@ -109,7 +122,9 @@ fn rename_some(parts: &mut Parts, joins: &mut Joins, entries_max: usize) -> Resu
         }
         Ok(())
     })?;
-    parts.drain(|part, renamed| renamed.push(DuplicateGroup { id: lowest(&mut lower, part.id), ..part }))
+    parts.drain(|(part, origin), renamed| {
+        renamed.push((DuplicateGroup { id: lowest(&mut lower, part.id), ..part }, origin))
+    })
 }
 
 /// Follows `lower`, which leads from an id to a lower one of the same group, to its end, and shortens the path.
@@ -122,19 +137,23 @@ fn lowest(lower: &mut FxHashMap<u64, u64>, mut id: u64) -> u64 {
     id
 }
 
-/// Takes out all parts of the first `entries_max` groups, and returns those groups by id.
-fn add_up_some(parts: &mut Parts, entries_max: usize) -> Result<FxHashMap<u64, DuplicateGroup>> {
+/// Moves all parts of the first `entries_max` groups to `added`, and returns those groups by id.
+fn add_up_some(
+    parts: &mut Parts,
+    added: &mut Parts,
+    entries_max: usize,
+) -> Result<FxHashMap<u64, DuplicateGroup>> {
     let mut groups = FxHashMap::<u64, DuplicateGroup>::default();
-    parts.drain(|part, remaining| {
+    parts.drain(|(part, origin), remaining| {
         if let Some(group) = groups.get_mut(&part.id) {
             group.points += part.points;
             group.k_distance = group.k_distance.max(part.k_distance);
         } else if groups.len() < entries_max {
-            groups.insert(part.id, part);
+            groups.insert(part.id, part.clone());
         } else {
-            remaining.push(part)?;
+            return remaining.push((part, origin));
         }
-        Ok(())
+        added.push((part, origin))
     })?;
     Ok(groups)
 }

@@ -1,12 +1,14 @@
-//! The two measures behind the combined score. With `r` a point's k-distance and `m` the mean of its neighbours':
+//! The three measures behind the combined score. `r` is a point's k-distance, and `u` the job's usual one. `m` and `f` are
+//! means of its neighbours' k-distances, in which a group of near-duplicates counts as ordinary, and as `u / 32` wide.
 //!
 //! ```text
-//! far   = 2r - max(m, min(r, the job's usual k-distance))
-//! local = r / m, unless the point is a near-duplicate or another point vouches for it
+//! far    = r + e, where e = r - max(m, min(r, u)) counts twice if it is positive and no list vouches for the point
+//! local  = r / m, unless the point is a near-duplicate or a list vouches for it
+//! beside = r / f, on the same terms, and only if the point lists a member of a group
 //! ```
 //!
-//! `journal/outlier-scores.md` has the trials behind each rule. The other scores are computed here too, in `Reader::read`,
-//! and each is carried in one of those two measures.
+//! `journal/outlier-scores.md` and `journal/frauds-beside-bots.md` have the trials behind each rule. The other scores are
+//! computed here too, in `Reader::read`, and each is carried in one of the first two measures.
 
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
@@ -18,7 +20,7 @@ use kestrel_task::messages::{
 use kestrel_task::{DuplicatePart, Metric, Result, Scoring, TaskOutput};
 use rayon::prelude::*;
 
-use super::duplicates::{Components, Parts, receive_excess};
+use super::duplicates::{Components, Parts, part_runs, receive_excess};
 use super::exchange::{Neighbours, rounded};
 use super::groups::send_parts;
 use super::ranks::histogram;
@@ -35,6 +37,29 @@ const DUPLICATE_RATIO: f32 = 32.0;
 /// no one, or only by its accomplices, which are much nearer to it than the rest of its list.
 const VOUCHING_SHARE: f32 = 0.5;
 
+/// A list vouches for no one if its own point's k-distance is this many times the mean of its neighbours', since that
+/// point is a suspect itself. At 2, so many honest points lose their witnesses that they crowd out true outliers.
+const SUSPECT_RATIO: f32 = 4.0;
+
+/// The measures of one point.
+#[derive(Clone, Copy, Default)]
+struct Measured {
+    /// The far measure if a list vouches for the point. The other three hold if none does.
+    vouched_far: f32,
+    far: f32,
+    local: f32,
+    beside: f32,
+    /// Whether one of its own neighbours vouches for it. That is all that can be known of a point that comes after the job.
+    is_listed_back: bool,
+}
+
+impl Measured {
+    /// The three measures, as `kestrel score` would find them.
+    fn as_late(&self) -> [f32; 3] {
+        if self.is_listed_back { [self.vouched_far, 0.0, 0.0] } else { [self.far, self.local, self.beside] }
+    }
+}
+
 /// What the threads of one task share while they read its lists.
 struct Reader<'a> {
     k: usize,
@@ -45,6 +70,8 @@ struct Reader<'a> {
     duplicate_ratio: f32,
     /// The same for [`VOUCHING_SHARE`].
     vouching_share: f32,
+    /// The same for [`SUSPECT_RATIO`].
+    suspect_ratio: f32,
     own: &'a OwnKDistances,
     neighbours: &'a Neighbours,
     vouched: Vec<AtomicBool>,
@@ -56,12 +83,12 @@ impl Reader<'_> {
         rounded(k_distance) * self.duplicate_ratio <= self.scale
     }
 
-    /// One row group's share of the far and of the local measure.
-    fn read(&self, group: &RowGroup, numbers: &[u32]) -> Result<(Vec<f32>, Vec<f32>)> {
-        let (k, rows) = (self.k, group.rows.len());
-        let (mut far, mut local) = (vec![0.0; rows], vec![0.0; rows]);
+    /// The measures of one row group's points.
+    fn read(&self, group: &RowGroup, numbers: &[u32]) -> Result<Vec<Measured>> {
+        let (k, none) = (self.k, Measured::default());
+        let mut measured = vec![none; group.rows.len()];
         if k == 0 {
-            return Ok((far, local));
+            return Ok(measured);
         }
         let slots = group.file.slots(group.number).map_err(damaged)?;
         let distances = match self.scoring {
@@ -75,9 +102,9 @@ impl Reader<'_> {
 
         for (row, (slots, number)) in slots.chunks_exact(k).zip(group.rows.clone()).enumerate() {
             let (k_distance, distances) = (self.own.k_distances[number], || &distances[row * k..][..k]);
-            (far[row], local[row]) = match self.scoring {
-                Scoring::KDistance => (k_distance, 0.0),
-                Scoring::Lof => (0.0, lof::reachability(slots, distances(), &theirs)),
+            measured[row] = match self.scoring {
+                Scoring::KDistance => Measured { far: k_distance, ..none },
+                Scoring::Lof => Measured { local: lof::reachability(slots, distances(), &theirs), ..none },
                 Scoring::Combined => {
                     self.measures(k_distance, slots, distances(), &theirs, &mut farthest_listing)
                 }
@@ -93,10 +120,10 @@ impl Reader<'_> {
                 self.vouched[number as usize].store(true, Relaxed);
             }
         }
-        Ok((far, local))
+        Ok(measured)
     }
 
-    /// The far and the local measure of one list. It also raises `farthest_listing` for each neighbour.
+    /// The measures of one list. Unless its point is a suspect, it also raises `farthest_listing` for each neighbour.
     fn measures(
         &self,
         k_distance: f32,
@@ -104,17 +131,42 @@ impl Reader<'_> {
         distances: &[f32],
         theirs: &[f32],
         farthest_listing: &mut [f32],
-    ) -> (f32, f32) {
-        let (stand_in, mut sum) = (k_distance.min(self.scale), 0.0);
+    ) -> Measured {
+        let (stand_in, group_width) = (k_distance.min(self.scale), self.scale / self.duplicate_ratio);
+        let (mut sum, mut narrow_sum, mut lists_a_group, mut is_listed_back) = (0.0, 0.0, false, false);
         for (&slot, &distance) in slots.iter().zip(distances) {
-            let (other, listed_at) = (theirs[slot as usize], &mut farthest_listing[slot as usize]);
-            sum += f64::from(if other * self.duplicate_ratio < stand_in { stand_in } else { other });
-            *listed_at = if distance > *listed_at { distance } else { *listed_at };
+            let other = theirs[slot as usize];
+            let is_group = other * self.duplicate_ratio < stand_in;
+            sum += f64::from(if is_group { stand_in } else { other });
+            narrow_sum += f64::from(if other < group_width { group_width } else { other });
+            lists_a_group |= is_group;
+            is_listed_back |= (distance < other) & (distance > self.vouching_share * k_distance);
         }
-        let (own, mean) = (f64::from(k_distance), sum / slots.len() as f64);
-        let local = if self.is_duplicate(k_distance) || own <= mean { 0.0 } else { own / mean };
-        (((2.0 * own - mean.max(stand_in.into())) as f32).min(f32::MAX), (local as f32).min(f32::MAX))
+        let own = f64::from(k_distance);
+        let [mean, narrow_mean] = [sum, narrow_sum].map(|sum| sum / slots.len() as f64);
+        if own < f64::from(self.suspect_ratio) * mean {
+            for (&slot, &distance) in slots.iter().zip(distances) {
+                let listed_at = &mut farthest_listing[slot as usize];
+                *listed_at = if distance > *listed_at { distance } else { *listed_at };
+            }
+        }
+        let finite = |measure: f64| (measure as f32).min(f32::MAX);
+        let ratio =
+            |mean: f64| if self.is_duplicate(k_distance) || own <= mean { 0.0 } else { finite(own / mean) };
+        let around = mean.max(stand_in.into());
+        Measured {
+            vouched_far: finite(2.0 * own - around),
+            far: finite(2.0 * own - around + (own - around).max(0.0)),
+            local: ratio(mean),
+            beside: if lists_a_group { ratio(narrow_mean) } else { 0.0 },
+            is_listed_back,
+        }
     }
+}
+
+/// Gives the point with this `number` the measures of one that a list vouches for.
+fn vouch(measures: &mut Measures, vouched_far: &[f32], number: usize) {
+    (measures.far[number], measures.local[number], measures.beside[number]) = (vouched_far[number], 0.0, 0.0);
 }
 
 /// The `ScoreMeasure` stage.
@@ -129,20 +181,30 @@ pub fn measure(context: Context) -> Result<TaskOutput> {
         scale: read_state(context, SCALE)?,
         duplicate_ratio: in_metric(DUPLICATE_RATIO),
         vouching_share: in_metric(VOUCHING_SHARE),
+        suspect_ratio: in_metric(SUSPECT_RATIO),
         own: &own,
         neighbours: &neighbours,
         vouched: neighbours.k_distances.iter().map(|_| AtomicBool::new(false)).collect(),
         components: Components::new(neighbours.k_distances.len()),
     };
     let read = |(group, Numbers(numbers)): (&RowGroup, &Numbers)| reader.read(group, numbers);
-    let (far, local): (Vec<_>, Vec<_>) =
+    let measured: Vec<Vec<Measured>> =
         groups.par_iter().zip(&neighbours.dictionaries).map(read).collect::<Result<_>>()?;
-    let (far, mut local) = (far.concat(), local.concat());
-    local
-        .iter_mut()
-        .zip(&reader.vouched)
-        .filter(|(_, flag)| flag.load(Relaxed))
-        .for_each(|(local, _)| *local = 0.0);
+    let late_counts = [0, 1, 2]
+        .map(|at| histogram(&Vec::from_iter(measured.iter().flatten().map(|point| point.as_late()[at]))));
+    let [mut vouched_far, far, local, beside] = [(); 4].map(|()| Vec::with_capacity(own.ids.len()));
+    let row_groups = groups.iter().map(|group| (group.kind, group.rows.len() as u32)).collect();
+    let mut measures =
+        Measures { row_groups, far, local, beside, part_runs: Vec::new(), scale: reader.scale };
+    for (number, point) in measured.into_iter().flatten().enumerate() {
+        vouched_far.push(point.vouched_far);
+        measures.far.push(point.far);
+        measures.local.push(point.local);
+        measures.beside.push(point.beside);
+        if reader.vouched[number].load(Relaxed) {
+            vouch(&mut measures, &vouched_far, number);
+        }
+    }
 
     let is_member = |k_distance| reader.is_duplicate(k_distance);
     let mut parts = Parts::gather(&reader.components, &own, is_member, receive_excess(context)?)
@@ -156,18 +218,21 @@ pub fn measure(context: Context) -> Result<TaskOutput> {
 
     let mut dictionaries = Vec::new();
     if reader.scoring == Scoring::Lof {
-        lof::send(context, &local)?;
+        lof::send(context, &measures.local)?;
         dictionaries = neighbours.dictionaries;
     }
-    let row_groups = groups.iter().map(|group| (group.kind, group.rows.len() as u32)).collect();
-    let (measures, Parts { parts, part_of }) = (Measures { row_groups, far, local }, parts);
-    OWN_FINDINGS.write(context.files, [(0, OwnFindings { measures, parts, part_of, dictionaries })])?;
+    let Parts { parts, part_of } = parts;
+    OWN_FINDINGS.write(
+        context.files,
+        [(0, OwnFindings { measures, vouched_far, late_counts, parts, part_of, dictionaries })],
+    )?;
     Ok(TaskOutput::default())
 }
 
 /// The `ScoreCombine` stage: adds what other regions' lists say of this one's points.
 pub fn combine(context: Context) -> Result<TaskOutput> {
-    let OwnFindings { mut measures, mut parts, part_of, dictionaries } = read_state(context, OWN_FINDINGS)?;
+    let OwnFindings { mut measures, vouched_far, late_counts, mut parts, part_of, dictionaries } =
+        read_state(context, OWN_FINDINGS)?;
     let (asked, sightings) =
         (read_state(context, CANDIDATES)?, SIGHTINGS.read(context.files, context.index)?);
     if !asked.iter().map(|asked| asked.0).eq(sightings.iter().map(|sighting| sighting.0)) {
@@ -176,7 +241,7 @@ pub fn combine(context: Context) -> Result<TaskOutput> {
     for ((_, Numbers(candidates)), (_, seen)) in asked.iter().zip(sightings) {
         let vouched = read_flags(&seen.vouched, candidates.len());
         for (&number, _) in candidates.iter().zip(vouched).filter(|&(_, is_vouched)| is_vouched) {
-            measures.local[number as usize] = 0.0;
+            vouch(&mut measures, &vouched_far, number as usize);
         }
         for (id, coded) in seen.parts {
             let mut places = Vec::new();
@@ -193,10 +258,11 @@ pub fn combine(context: Context) -> Result<TaskOutput> {
         Scoring::KDistance => {}
         Scoring::Lof => measures.local = lof::factors(context, measures.local, &dictionaries)?,
         Scoring::Combined => {
-            MEASURE_COUNTS
-                .write(context.files, [(0, [histogram(&measures.far), histogram(&measures.local)])])?;
+            let counts = [&measures.far, &measures.local, &measures.beside].map(|values| histogram(values));
+            MEASURE_COUNTS.write(context.files, [(0, [counts, late_counts])])?;
         }
     }
+    measures.part_runs = part_runs(&parts, &part_of);
     MEASURES.write(context.files, [(0, measures)])?;
     send_parts(context, parts, part_of.len())?;
     Ok(TaskOutput::default())

@@ -5,9 +5,9 @@
 //! score-scale    one task: finds the job's usual k-distance                        ranks.rs
 //! score-answer   tells the askers those points' k-distances                        exchange.rs
 //! score-measure  reads the lists, and tells owners what they say of their points   measure.rs, duplicates.rs
-//! score-combine  finishes each point's two measures, and counts their values       measure.rs, lof.rs
+//! score-combine  finishes each point's measures, and counts their values           measure.rs, lof.rs
 //! score-rank     one task: adds up the counts, and the groups of near-duplicates   ranks.rs, groups.rs
-//! scores         stores each point's score and reason                              ranks.rs
+//! scores         stores each point's score and reason, and its group               ranks.rs
 //! ```
 //!
 //! No score depends on where regions end. A neighbour's k-distance is rounded alike whether or not it travelled,

@@ -1,10 +1,13 @@
 //! The two statistics of the whole job, and the stored scores. Both statistics are sums of histograms, so
 //! neither depends on how the points were divided.
 
-use kestrel_tables::{Reason, Score};
-use kestrel_task::messages::{Histogram, K_DISTANCE_COUNTS, MEASURE_COUNTS, MEASURE_TOTALS, MEASURES, SCALE};
+use kestrel_tables::{Reason, Score, ScoreNotes};
+use kestrel_task::messages::{
+    Histogram, K_DISTANCE_COUNTS, MEASURE_COUNTS, MEASURE_TOTALS, MEASURES, SCALE, Totals,
+};
 use kestrel_task::{Kind, Result, Scoring, TaskError, TaskOutput};
 use rayon::prelude::*;
+use rustc_hash::FxHashMap;
 
 use super::duplicates::send_excess;
 use super::groups::largest_groups;
@@ -15,8 +18,8 @@ use crate::Context;
 /// be that of the near-duplicates wherever they are most of the data.
 const SCALE_RARITY: u64 = 10;
 
-/// The share of any top list that is drawn by the far measure. The rest is drawn by the local one.
-const FAR_SHARE: f64 = 0.75;
+/// The far, the local and the beside measure fill any top list in these proportions.
+const SHARES: [f64; 3] = [0.75, 0.25, 0.125];
 
 /// The low bits of a float that do not choose its bin.
 const BIN_SHIFT: u32 = 16;
@@ -82,36 +85,70 @@ pub fn scale(context: Context) -> Result<TaskOutput> {
 /// The `ScoreRank` stage.
 pub fn rank(context: Context) -> Result<TaskOutput> {
     let parts = MEASURE_COUNTS.read(context.files, 0)?;
-    let totals = [0, 1].map(|measure| sum(parts.iter().map(|(_, part)| &part[measure])));
-    MEASURE_TOTALS.write(context.files, [(0, totals)])?;
-    Ok(TaskOutput { duplicate_groups: largest_groups(context)?, ..TaskOutput::default() })
+    let counts =
+        [0, 1].map(|set| [0, 1, 2].map(|measure| sum(parts.iter().map(|(_, part)| &part[set][measure]))));
+    let (duplicate_groups, memberships) = largest_groups(context)?;
+    let for_all =
+        (0, Totals { counts, recorder: parts.first().map(|part| part.0), group_numbers: Vec::new() });
+    let for_each = memberships
+        .into_iter()
+        .map(|(segment, group_numbers)| (1 + segment, Totals { group_numbers, ..Totals::default() }));
+    MEASURE_TOTALS.write(context.files, std::iter::once(for_all).chain(for_each))?;
+    Ok(TaskOutput { duplicate_groups, ..TaskOutput::default() })
 }
 
 /// The `Scores` stage.
 pub fn scores(context: Context) -> Result<TaskOutput> {
     let (measures, scoring) = (read_state(context, MEASURES)?, scoring(context));
-    let ([by_far, by_local], points) =
-        (read_state(context, MEASURE_TOTALS)?.map(Ranking::new), context.spec.points as f64);
-    let score = |(&far, &local): (&f32, &f32)| match scoring {
+    let Totals { counts: [counts, late_counts], recorder, .. } = read_state(context, MEASURE_TOTALS)?;
+    let ranks = (recorder == Some(context.index)).then(|| as_numbers(measures.scale, &late_counts));
+    let rankings = counts.map(Ranking::new);
+    let rarity =
+        |measure: usize, value| SHARES[measure] * context.spec.points as f64 / rankings[measure].rank(value);
+    let score = |(&far, &local, &beside): (&f32, &f32, &f32)| match scoring {
         Scoring::KDistance => Score { value: far, reason: Reason::Far },
         Scoring::Lof => Score { value: local, reason: Reason::Local },
         Scoring::Combined => {
-            let far = (FAR_SHARE * points / by_far.rank(far)).max(1.0);
-            let local = (1.0 - FAR_SHARE) * points / by_local.rank(local);
+            let (far, local) = (rarity(0, far).max(1.0), rarity(1, local).max(rarity(2, beside)));
             Score {
                 value: far.max(local) as f32,
                 reason: if local > far { Reason::Local } else { Reason::Far },
             }
         }
     };
-    let scores: Vec<Score> = measures.far.par_iter().zip(&measures.local).map(score).collect();
+    let scores: Vec<Score> =
+        (&measures.far, &measures.local, &measures.beside).into_par_iter().map(score).collect();
+    let own = MEASURE_TOTALS.read_one(context.files, 1 + context.index)?.unwrap_or_default();
+    let group_numbers = FxHashMap::from_iter(own.group_numbers);
     let mut rest = &scores[..];
     for kind in ROWS {
         let lengths =
             measures.row_groups.iter().filter(|group| group.0 == kind).map(|group| group.1 as usize);
-        write_scores(context, kind, &Vec::from_iter(lengths.filter_map(|length| rest.split_off(..length))))?;
+        let start = (scores.len() - rest.len()) as u32;
+        let groups = Vec::from_iter(lengths.filter_map(|length| rest.split_off(..length)));
+        let row = |number: u32| number.clamp(start, (scores.len() - rest.len()) as u32) - start;
+        let members = measures.part_runs.iter().filter_map(|&(first, count, part)| {
+            Some(row(first)..row(first + count))
+                .filter(|rows| !rows.is_empty())
+                .zip(group_numbers.get(&part).copied())
+        });
+        write_scores(
+            context,
+            kind,
+            &groups,
+            ScoreNotes { members: Some(&Vec::from_iter(members)), ranks: ranks.as_deref() },
+        )?;
     }
     Ok(TaskOutput::default())
+}
+
+/// The bits of the usual k-distance, and then for each measure its first bin, its number of bins and their counts.
+fn as_numbers(scale: f32, measures: &[Histogram]) -> Vec<u64> {
+    let mut numbers = vec![scale.to_bits().into()];
+    for Histogram { first, counts } in measures {
+        numbers.extend([u64::from(*first), counts.len() as u64].iter().chain(counts));
+    }
+    numbers
 }
 
 /// If the job has scores, stores those of a shard's excess copies, whose row groups have these `lengths`, and
@@ -129,16 +166,21 @@ pub fn score_excess(
         Some(Scoring::Lof) => Score { value: 1.0, reason: Reason::Local },
     };
     let groups = Vec::from_iter(lengths.map(|length| vec![score; length]));
-    write_scores(context, Kind::RepeatRows, &Vec::from_iter(groups.iter().map(Vec::as_slice)))?;
+    write_scores(
+        context,
+        Kind::RepeatRows,
+        &Vec::from_iter(groups.iter().map(Vec::as_slice)),
+        ScoreNotes::default(),
+    )?;
     send_excess(context, copies.collect())
 }
 
 /// Stores the scores of the result file `rows`, a list for each of its row groups.
-fn write_scores(context: Context, rows: Kind, groups: &[&[Score]]) -> Result<()> {
+fn write_scores(context: Context, rows: Kind, groups: &[&[Score]], notes: ScoreNotes) -> Result<()> {
     let kind = rows.scores().expect("a kind of result rows");
     if groups.is_empty() || !context.files.wants(kind) {
         return Ok(());
     }
-    kestrel_tables::write_scores(context.files.create(kind)?, groups)
+    kestrel_tables::write_scores(context.files.create(kind)?, groups, notes)
         .map_err(|error| TaskError::Storage(error.to_string()))
 }

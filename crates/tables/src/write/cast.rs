@@ -13,7 +13,8 @@ use bytes::Bytes;
 use parquet::basic::Encoding;
 use parquet::errors::Result;
 use parquet::file::metadata::{
-    ColumnChunkMetaData, FileMetaData, ParquetMetaData, ParquetMetaDataReader, ParquetMetaDataWriter,
+    ColumnChunkMetaData, FileMetaData, KeyValue, ParquetMetaData, ParquetMetaDataReader,
+    ParquetMetaDataWriter,
 };
 use parquet::file::reader::ChunkReader;
 use parquet::file::serialized_reader::SerializedPageReader;
@@ -21,7 +22,7 @@ use parquet::schema::types::{ColumnDescPtr, SchemaDescriptor};
 
 use super::chunk::{Chunk, ChunkBuilder, Compressor, FileWriter, io_error};
 use super::results::result_schema;
-use super::scores::side_by_side;
+use super::scores::{annotations, side_by_side};
 use crate::IdType;
 
 /// The result file `rows`, with `id` and `neighbors` in `id_type`, which must hold every id.
@@ -67,11 +68,21 @@ fn open(rows: &impl ChunkReader, id_type: IdType) -> io::Result<(ParquetMetaData
 /// Where the last column chunk ends, and the footer to write there.
 fn retyped_footer(rows: &impl ChunkReader, id_type: IdType) -> io::Result<(u64, Vec<u8>)> {
     let (old, schema) = open(rows, id_type)?;
+    new_footer(&old, Arc::new(schema), annotations(&old))
+}
+
+/// The same, for a footer with this schema and this key-value metadata.
+pub(super) fn new_footer(
+    old: &ParquetMetaData,
+    schema: Arc<SchemaDescriptor>,
+    pairs: Vec<KeyValue>,
+) -> io::Result<(u64, Vec<u8>)> {
+    let pairs = Some(pairs).filter(|pairs| !pairs.is_empty());
     let (file, groups) = (old.file_metadata(), old.row_groups());
     let ranges = groups.iter().flat_map(|group| group.columns()).map(ColumnChunkMetaData::byte_range);
     let start = ranges.map(|(start, length)| start + length).max().unwrap_or(b"PAR1".len() as u64);
     let writer = file.created_by().map(String::from);
-    let file = FileMetaData::new(file.version(), file.num_rows(), writer, None, Arc::new(schema), None);
+    let file = FileMetaData::new(file.version(), file.num_rows(), writer, pairs, schema, None);
     let (new, mut footer) = (ParquetMetaData::new(file, groups.to_vec()), Vec::new());
     ParquetMetaDataWriter::new(&mut footer, &new).finish().map_err(io_error)?;
     Ok((start, footer))
@@ -80,6 +91,7 @@ fn retyped_footer(rows: &impl ChunkReader, id_type: IdType) -> io::Result<(u64, 
 fn narrow(rows: Arc<impl ChunkReader>, id_type: IdType, sink: impl Write + Send) -> io::Result<()> {
     let (footer, schema) = open(&*rows, id_type)?;
     let mut file = FileWriter::new(sink, &schema)?;
+    annotations(&footer).into_iter().for_each(|pair| file.annotate(pair));
     for group in footer.row_groups() {
         let count = group.num_rows() as usize;
         let chunks = group.columns().iter().enumerate().map(|(column, chunk)| match column {

@@ -4,15 +4,17 @@
 
 use std::fs::File;
 use std::io::{self, Write};
+use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::sync::{Arc, LazyLock};
 
 use bytes::Bytes;
 use parquet::basic::Encoding;
-use parquet::file::metadata::{ParquetMetaData, ParquetMetaDataReader};
+use parquet::file::metadata::{KeyValue, ParquetMetaData, ParquetMetaDataReader};
 use parquet::file::reader::ChunkReader;
 use parquet::schema::types::{SchemaDescriptor, Type, TypePtr};
 
+use super::cast::new_footer;
 use super::chunk::{Chunk, ChunkBuilder, FileWriter, io_error};
 use super::levels::pack_indices;
 
@@ -25,6 +27,16 @@ static SCHEMA: LazyLock<SchemaDescriptor> = LazyLock::new(|| {
 
 /// The names of the [`Reason`]s in order, each after its length, as a dictionary page holds them.
 const REASON_NAMES: &[u8] = b"\x03\0\0\0far\x05\0\0\0local";
+
+/// What the footer of a file of scores records, as lists of numbers. `python/kestrel/results/reader.py` reads them.
+#[derive(Clone, Copy, Default)]
+pub struct ScoreNotes<'a> {
+    /// Each run of rows that are in one reported group of near-duplicates, with the group's number.
+    /// `None` says that each row is a copy of its first neighbour, and so in that point's group.
+    pub members: Option<&'a [(Range<u32>, u8)]>,
+    /// What it takes to rank a later point among the job's. Only a few of its files have that.
+    pub ranks: Option<&'a [u64]>,
+}
 
 /// Why a point has its score.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -45,8 +57,18 @@ pub struct Score {
 }
 
 /// A file with the columns `score` and `reason`, and a row group for each of `groups`.
-pub fn write_scores(sink: impl Write + Send, groups: &[&[Score]]) -> io::Result<()> {
+pub fn write_scores(sink: impl Write + Send, groups: &[&[Score]], notes: ScoreNotes) -> io::Result<()> {
     let mut file = FileWriter::new(sink, &SCHEMA)?;
+    let run = |(rows, number): &(Range<u32>, u8)| format!("{} {} {number}", rows.start, rows.len());
+    let members =
+        notes.members.map_or("copies".into(), |runs| Vec::from_iter(runs.iter().map(run)).join(" "));
+    file.annotate(KeyValue::new("kestrel.groups".into(), members));
+    if let Some(ranks) = notes.ranks {
+        file.annotate(KeyValue::new(
+            "kestrel.ranks".into(),
+            Vec::from_iter(ranks.iter().map(u64::to_string)).join(" "),
+        ));
+    }
     for scores in groups {
         file.append_group(score_chunks(scores))?;
     }
@@ -82,7 +104,7 @@ pub(super) fn side_by_side(fields: [&[TypePtr]; 2]) -> io::Result<SchemaDescript
 }
 
 /// Writes the file `rows` with the columns of `more`, such as its scores, after its own. Both must have the same
-/// row groups. Nothing is decoded, and one row group is in memory at a time. The key-value metadata of `more`
+/// row groups. Nothing is decoded, and one row group is in memory at a time. The key-value metadata of both
 /// becomes the whole file's.
 pub fn attach_columns(
     rows: &impl ChunkReader,
@@ -92,9 +114,7 @@ pub fn attach_columns(
     let [rows_footer, more_footer] = footers(rows, more)?;
     let fields = [&rows_footer, &more_footer].map(|footer| footer.file_metadata().schema().get_fields());
     let mut file = FileWriter::new(sink, &side_by_side(fields)?)?;
-    for pair in more_footer.file_metadata().key_value_metadata().into_iter().flatten() {
-        file.annotate(pair.clone());
-    }
+    [&rows_footer, &more_footer].into_iter().flat_map(annotations).for_each(|pair| file.annotate(pair));
     for (left, right) in rows_footer.row_groups().iter().zip(more_footer.row_groups()) {
         let count = left.num_rows() as usize;
         let left = left.columns().iter().map(|chunk| Chunk::copy_of(rows, chunk, count));
@@ -104,7 +124,7 @@ pub fn attach_columns(
     file.finish()
 }
 
-/// Overwrites the blank last columns of `rows`, which then equals what [`attach_columns`] writes.
+/// Overwrites the blank last columns and the footer of `rows`, which then equals what [`attach_columns`] writes.
 pub fn fill_scores(rows: &File, scores: &Bytes) -> io::Result<()> {
     let [rows_footer, scores_footer] = footers(rows, scores)?;
     for (row_group, score_group) in rows_footer.row_groups().iter().zip(scores_footer.row_groups()) {
@@ -116,7 +136,15 @@ pub fn fill_scores(rows: &File, scores: &Bytes) -> io::Result<()> {
             rows.write_all_at(&scores[start as usize..][..length as usize], at)?;
         }
     }
-    Ok(())
+    let schema = rows_footer.file_metadata().schema_descr_ptr();
+    let (start, footer) = new_footer(&rows_footer, schema, annotations(&scores_footer))?;
+    rows.write_all_at(&footer, start)?;
+    rows.set_len(start + footer.len() as u64)
+}
+
+/// A footer's key-value metadata.
+pub(super) fn annotations(footer: &ParquetMetaData) -> Vec<KeyValue> {
+    footer.file_metadata().key_value_metadata().cloned().unwrap_or_default()
 }
 
 fn footers(rows: &impl ChunkReader, scores: &impl ChunkReader) -> io::Result<[ParquetMetaData; 2]> {

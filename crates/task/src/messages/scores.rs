@@ -145,6 +145,11 @@ pub const OWN_FINDINGS: Channel<OwnFindings> = Channel::new(Kind::OwnFindings);
 pub struct OwnFindings {
     /// As far as they can be known here. For the Local Outlier Factor, `local` is the mean reachability distance.
     pub measures: Measures,
+    /// The far measure that each point gets if another region's list vouches for it.
+    #[serde(with = "raw")]
+    pub vouched_far: Vec<f32>,
+    /// See [`MEASURE_COUNTS`].
+    pub late_counts: [Histogram; 3],
     /// The region's parts of duplicate groups.
     pub parts: Vec<DuplicatePart>,
     /// For each point, its place in `parts`, or `u32::MAX`.
@@ -157,7 +162,7 @@ pub struct OwnFindings {
 /// From `score-combine` to its own region's `scores`, under key 0.
 pub const MEASURES: Channel<Measures> = Channel::new(Kind::Measures);
 
-/// The two measures of each of a region's points. A score other than the combined one lies in one of them, and the other is zero.
+/// The measures of each of a region's points. A score other than the combined one lies in one of them, and the others are zero.
 #[derive(Default, Serialize, Deserialize)]
 pub struct Measures {
     /// The result file and the length of each row group.
@@ -168,13 +173,32 @@ pub struct Measures {
     /// How odd it is among its neighbours, or zero.
     #[serde(with = "raw")]
     pub local: Vec<f32>,
+    /// How odd it is beside a group of near-duplicates, or zero.
+    #[serde(with = "raw")]
+    pub beside: Vec<f32>,
+    /// Each run of points that are in one part of a duplicate group: the first one's number, their count, and the part's id.
+    pub part_runs: Vec<(u32, u32, u64)>,
+    /// The job's usual k-distance.
+    pub scale: f32,
 }
 
-/// From `score-combine` to `score-rank`, under key 0: the counts of the far and of the local measure.
-pub const MEASURE_COUNTS: Channel<[Histogram; 2]> = Channel::new(Kind::MeasureCounts);
+/// From `score-combine` to `score-rank`, under key 0: the counts of the far, the local and the beside measure.
+/// Then the same, had only a point's own neighbours vouched for it. Points that come after the job are ranked among those.
+pub const MEASURE_COUNTS: Channel<[[Histogram; 3]; 2]> = Channel::new(Kind::MeasureCounts);
 
 /// From `score-combine` to `score-rank`, in blocks under the keys from 0 on: see [`DuplicatePart::worth_passing_on`].
 pub const GROUP_PARTS: Channel<Vec<DuplicatePart>> = Channel::new(Kind::GroupParts);
 
-/// From `score-rank` to every `scores`, under key 0: the counts of both measures over the whole job.
-pub const MEASURE_TOTALS: Channel<[Histogram; 2]> = Channel::new(Kind::MeasureTotals);
+/// From `score-rank` to every `scores`.
+pub const MEASURE_TOTALS: Channel<Totals> = Channel::new(Kind::MeasureTotals);
+
+/// What follows from the whole job.
+#[derive(Default, Serialize, Deserialize)]
+pub struct Totals {
+    /// Under key 0: the sums of [`MEASURE_COUNTS`].
+    pub counts: [[Histogram; 3]; 2],
+    /// Under key 0: the segment whose files record those counts, so that later points can be ranked among the job's.
+    pub recorder: Option<u32>,
+    /// Under a segment's index plus 1: the id of each of its parts of a reported group, and that group's number.
+    pub group_numbers: Vec<(u64, u8)>,
+}

@@ -14,6 +14,7 @@ from kestrel.cluster import membership
 from kestrel.cluster.catalog import catalog, keys
 from kestrel.cluster.catalog.records import JOBS, PROGRESS, Job
 from kestrel.cluster.etcd import Clause, Delete, Etcd
+from kestrel.core.options import has_first_scores
 from kestrel.errors import JobFailedError, NotFoundError
 
 #: It ends the id of a remake. No id that a user may choose has such a character.
@@ -31,7 +32,10 @@ def batches_for(etcd: Etcd, job: Job) -> list[str] | None:
     try:
         if is_whole(etcd, job.folder):
             return None
-        folders: list[str] = catalog.committed(etcd, job.id)[1].get("batch_folders", [])
+        report = catalog.committed(etcd, job.id)[1]
+        if has_first_scores(report):
+            return None  # A remake would have other scores than those that were committed.
+        folders: list[str] = report.get("batch_folders", [])
         live = {batch.folder for batch in catalog.snapshot(etcd, job.dataset).batches}
         return folders if all(folder in live and is_whole(etcd, folder) for folder in folders) else None
     except NotFoundError:

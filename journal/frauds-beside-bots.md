@@ -1,0 +1,77 @@
+# Frauds beside bots
+
+[docs/scores.md](../docs/scores.md#the-definition) has the definition that came of this, and [outlier-scores](outlier-scores.md) the first one. k is 20 throughout.
+
+## The problem
+
+A point half a unit from 3,000 copies of one vector, and like no other, ranked last of 103,001. Its whole list is the group, so its k-distance is small,
+and the rule that keeps honest points beside groups out of the list gave it an ordinary density. Other frauds lost their local measure because one odd point listed them.
+On five fresh seeds of `ledger` at 4M, the top 5,000 held 188 of 225 frauds.
+
+## What was tried
+
+The trials were made in NumPy on the engine's lists. `ledger` is five datasets of 4M points, from two generators of that kind, with 192 frauds.
+The worlds are the five of `bench/outlier_scores.py merchants`, seed 7. The tills are its three new ones, whose 300 frauds are faint: most lie nearer than honest purchases do.
+Each row is one change to the first definition. The last column is the worst relative change of average precision among the nine labelled sets.
+
+| Change | `ledger`, top 400 / 5,000 | Four worlds, of 520 in the top 1,250 | Mostly groups, of 130 | Tills, top 5,000 | Labelled |
+|---|---|---|---|---|---|
+| None | 148 / 177 | 470 | 115 | 35 | |
+| A list with `r ≥ 2m` does not vouch | no change on three | 494 | 101 | | −4% |
+| **The same at `4m`** | 148 / 177 | 489 | 114 | 35 | −1% |
+| **An unvouched point's excess counts twice** | 156 / 181 | 470 | 115 | 36 | −2% |
+| **A third measure, `r / f`, for unvouched points beside a group** | 146 / 177 | 478 | 114 | 47 | −1% |
+| `r / f` in place of `r / m`, with the rule at `4m` | 142 / 177 | 498 | 89 | 42 | −1% |
+| The rule at `2m`, and the nearest distance over `f` for all points beside a group | 144 / 177 | 499 | 94 | 67 | −10% |
+| **The three in bold** | 153 / 181 | 496 | 114 | 48 | −2% |
+| The same, but the third is that nearest distance, vouched or not | 153 / 181 | 495 | 113 | 70 | −10% |
+
+- We expected the witness to be the cure. At `2m` so many honest points lose their only witness that they crowd out true outliers among groups.
+- One ratio for both kinds of neighbourhood floods the local share where most points are in groups. A measure with a share of its own can spoil only that share.
+- Dropping the vouching for the third measure finds most on the faintest tills, but costs a tenth on BreastCancer, whose whole numbers put honest points one step from many copies. It lost for that.
+- The mean or the nearest distance in the far measure gained as much on `ledger` as the doubled excess, but the variants that did lost from 8% to a third on some labelled set.
+- Shares of 5%, 10% and 20% for the third measure differed by at most four frauds on any dataset. It has an eighth, beside the three quarters and the quarter that the others keep.
+
+## Results, on seeds that the trials did not use
+
+The new scores are the engine's, and the first definition was computed from the same lists.
+
+| Data | Planted | First: top 400 / 5,000 | Now |
+|---|---|---|---|
+| `ledger` at 4M, seed 201 | 45 | 40 / 40 | 42 / 44 |
+| 202 | 42 | 29 / 32 | 40 / 41 |
+| 203 | 51 | 40 / 42 | 47 / 48 |
+| 204 | 37 | 30 / 31 | 34 / 36 |
+| 205 | 50 | 42 / 43 | 46 / 47 |
+| All five | 225 | 181 / 188 (84%) | 209 / **216 (96%)** |
+
+| World, of 130 planted | First: top 1,250 / 5,000 | Now |
+|---|---|---|
+| sheets, seed 21 | 119 / 130 | 122 / 130 |
+| flat sheets | 116 / 130 | 116 / 130 |
+| full-rank blobs | 114 / 125 | 114 / 125 |
+| loose groups | 110 / 119 | 119 / 128 |
+| mostly groups | 112 / 122 | 114 / 130 |
+| mostly groups, seed 22 | 108 / 113 | 112 / 126 |
+| mostly groups, seed 23 | 102 / 111 | 108 / 124 |
+
+The labelled sets are from R's `mlbench` and scikit-learn. They were in view during the trials, so only their thinnings are new (`real --seed 50`). Both columns are the engine's.
+
+| Average precision | First | Now |
+|---|---|---|
+| Shuttle | 0.215 | 0.221 |
+| Satellite | 0.337 | 0.329 |
+| LetterRecognition | 0.036 | 0.044 |
+| Ionosphere | 0.762 | 0.765 |
+| BreastCancer | 0.750 | 0.750 |
+| PimaIndiansDiabetes | 0.107 | 0.106 |
+| Vehicle | 0.087 | 0.089 |
+| scikit-learn's breast cancer | 0.491 | 0.502 |
+| scikit-learn's digits | 0.023 | 0.022 |
+
+**Not run:** 50M points. The top 400 of 4M is the same share as the top 5,000 of 50M, but there the neighbours lie nearer.
+
+## Results that were stored before
+
+A report now has `score_definition`. `verify` checks one without it by the first definition, which the stored clusters of the tests exercise.
+Such a result is not made again if it loses a file, since its scores would change under the same job id.
