@@ -1,5 +1,6 @@
 """The nightly script of docs/operations.md, run as it is printed."""
 
+import csv
 import os
 import re
 import shutil
@@ -9,6 +10,9 @@ from concurrent.futures import ThreadPoolExecutor
 from datetime import date, timedelta
 from pathlib import Path
 
+import numpy as np
+import pyarrow as pa
+import pyarrow.parquet as pq
 import pytest
 from kestrel.errors import ConflictError
 
@@ -19,12 +23,77 @@ def days_ago(count: int) -> str:
     return str(date.today() - timedelta(count))
 
 
-def night(rig) -> int:
+def night(rig, *day: str, keep: str = "card_id") -> int:
+    (rig.folder / "frozen.csv").touch()
     script = re.search(r"## Each night\n.*?```sh\n(.*?)```", OPERATIONS.read_text(), re.DOTALL)[1]
     script = script.replace("/etc/kestrel/cluster.toml", str(rig.cluster.file))
+    script = script.replace("/etc/kestrel/frozen.csv", f"{rig.folder}/frozen.csv").replace(
+        "card_id,amount", keep
+    )
     script = re.sub(r"/(feeds|reports|backups)/", rf"{rig.folder}/\1/", script)
     path = f"{Path(sys.executable).parent}:{os.environ['PATH']}"
-    return subprocess.run(["sh", "-euc", script], env=os.environ | {"PATH": path}, check=False).returncode
+    return subprocess.run(
+        ["sh", "-euc", script, "nightly", *day], env=os.environ | {"PATH": path}, check=False
+    ).returncode
+
+
+def parquet(rig, count: int, first_id: int = 0) -> Path:
+    """Each point has a card of its own."""
+    rows = rig.points(count, first_id)
+    pq.write_table(rows.append_column("card_id", rows["id"]), path := rig.folder / "feed.parquet")
+    return path
+
+
+def test_three_nights_of_ordinary_feeds_end_with_each_days_planted_cards(start_rig):
+    """The second replays three rows and has another type, and the third has a bad row. A fourth has no rows."""
+    rig, random, earlier = start_rig(3), np.random.default_rng(0), []
+    for folder in ("reports", "backups", *(f"feeds/{days_ago(age)}" for age in range(4))):
+        (rig.folder / folder).mkdir(parents=True)
+
+    def listed(day: str, suffix: str = "csv") -> list[dict]:
+        return list(csv.DictReader((rig.folder / f"reports/{day}.{suffix}").read_text().splitlines()))
+
+    for number, amounts in enumerate([pa.decimal128(22, 2), pa.int16(), pa.decimal128(22, 2)]):
+        day, vectors = days_ago(3 - number), random.standard_normal((2000, 8), np.float32)
+        cards = [f"{card:04}" for card in random.integers(900, size=2000)]
+        # A fraud far from everything, one beside a bot, and the first night's far card again.
+        vectors[100:400], cards[100:400] = 5, ["bot"] * 300
+        vectors[:3], cards[:3] = (
+            np.outer([20, 0.7, -20], np.arange(8) == number) + [[0], [5], [0]],
+            [f"far-{number}", f"near-{number}", "far-0"],
+        )
+        vectors[-1, 0] = np.nan if number == 2 else 0
+        columns = {
+            "id": np.arange(2000) + 2000 * number,
+            "vector": list(vectors),
+            "card_id": cards,
+            "amount": [20] * 2000,
+        }
+        rows = pa.concat_tables([pa.table(columns), *earlier])
+        earlier = [rows[:3]] * (number == 0)
+        pq.write_table(
+            rows.set_column(3, "amount", rows["amount"].cast(amounts)),
+            rig.folder / f"feeds/{day}/part.parquet",
+        )
+
+        assert night(rig, day, keep="card_id,amount") == 0
+        found = listed(day)
+        assert {f"far-{number}", f"near-{number}"} <= {row["card_id"] for row in found[:5]}
+        assert {int(row["id"]) // 2000 for row in found} == {number} and {row["amount"] for row in found} == {
+            "20.00"
+        }
+        assert ("far-0" in [row["card_id"] for row in found]) == (number == 0)
+        assert [row["id"] for row in listed(day, "rejects.csv")] == ["5999"] * (number == 2)
+        assert f"bot ({300 * (number + 1)})" in (rig.folder / f"reports/{day}.html").read_text()
+        (rig.folder / "frozen.csv").write_text("far-0\n")
+
+    today, yesterday = (rig.client.result(days_ago(age)) for age in (1, 2))
+    new = today.outliers(50, batch=days_ago(1), by="card_id", new_since=yesterday)["card_id"].to_pylist()
+    old = yesterday.outliers(50, batch=days_ago(2), by="card_id")["card_id"].to_pylist()
+    assert new == [row["card_id"] for row in found if row["card_id"] not in old][:50]
+    assert today.groups(1, by="card_id").to_pylist() == [{"group": 1, "card_id": "bot", "count": 900}]
+    assert today.explain("card_id=near-2")["card_id"].to_pylist() == ["near-2"] + ["bot"] * 20
+    assert night(rig, keep="card_id,amount") == 0 and listed(days_ago(0)) == []
 
 
 def test_a_night_whose_ingest_fails_still_makes_room(rig):
@@ -39,14 +108,14 @@ def test_a_night_whose_ingest_fails_still_makes_room(rig):
 def test_a_night_catches_up_on_what_failed_nights_left(rig):
     kept, expired = [days_ago(29), "1-reference"], [days_ago(33), days_ago(31), days_ago(30)]
     for number, batch in enumerate(kept + expired, 1):
-        rig.client.ingest("cards", rig.points(50, 50 * number), batch=batch)
+        rig.client.ingest("cards", parquet(rig, 50, 50 * number), batch=batch, keep="card_id")
     for job in (days_ago(9), days_ago(7), days_ago(6), "1-trial"):
         rig.client.run("cards", job)
     for folder in ("feeds", "reports", "backups"):
         (rig.folder / folder).mkdir()
     for age, first_id in ((31, 1000), (29, 50), (2, 2000), (0, 0)):
         (feed := rig.folder / "feeds" / days_ago(age)).mkdir()
-        rig.parquet(50, first_id).rename(feed / "part.parquet")
+        parquet(rig, 50, first_id).rename(feed / "part.parquet")
 
     kept, submitted = [*kept, days_ago(2), days_ago(0)], set()
     for _ in range(2):  # It is safe to repeat.
@@ -66,9 +135,9 @@ def test_a_feed_that_grew_after_its_ingest_fails_the_night_until_its_batch_is_dr
     feeds = {age: rig.folder / "feeds" / days_ago(age) for age in (0, 3, 4, 5)}
     for age, feed in feeds.items():
         (feed / "hour=0").mkdir(parents=True)
-        rig.parquet(50, 10_000 * age).rename(feed / "hour=0/part.parquet")
-        rig.client.ingest("cards", feed, batch=feed.name)
-    rig.parquet(50, 60_000).rename(feeds[3] / "hour=0/late.parquet")
+        parquet(rig, 50, 10_000 * age).rename(feed / "hour=0/part.parquet")
+        rig.client.ingest("cards", feed, batch=feed.name, keep="card_id")
+    parquet(rig, 50, 60_000).rename(feeds[3] / "hour=0/late.parquet")
     (feeds[4] / "_SUCCESS").touch()
     shutil.rmtree(feeds[5] / "hour=0")
 
@@ -84,20 +153,20 @@ def test_a_night_whose_wrong_feed_was_dropped_starts_afresh_on_the_mended_one(st
     rig, day = start_rig(2), days_ago(0)
     for folder in ("reports", "backups", f"feeds/{day}"):
         (rig.folder / folder).mkdir(parents=True)
-    rig.parquet(50).rename(feed := rig.folder / f"feeds/{day}/part.parquet")
+    parquet(rig, 50).rename(feed := rig.folder / f"feeds/{day}/part.parquet")
     assert night(rig) == 0
     held = rig.folder / "nothing"
     if state != "committed":
         rig.client.delete(day)
         rig.arm("commit.before")
         for job in ("ahead", day) if state == "queued" else (day,):
-            rig.kestrel("run", "cards", "--job", job, "--scores", "--detach")
+            rig.kestrel("run", "cards", "--job", job, "--scores", "--on-repeat=first", "--detach")
         held = rig.caught("commit.before")
     if state == "cancelled":
         rig.client.cancel(day)
     assert rig.client.jobs()[-1]["state"] == state
     rig.client.drop("cards", day)
-    rig.parquet(70).rename(feed)
+    parquet(rig, 70).rename(feed)
 
     wrong = rig.client.jobs()[-1]["submitted"]
     with ThreadPoolExecutor() as pool:
@@ -115,12 +184,12 @@ def test_a_night_whose_job_was_cancelled_starts_afresh_though_the_batches_are_th
     rig, day = start_rig(2), days_ago(0)
     for folder in ("reports", "backups", f"feeds/{day}"):
         (rig.folder / folder).mkdir(parents=True)
-    rig.parquet(50).rename(rig.folder / f"feeds/{day}/part.parquet")
+    parquet(rig, 50).rename(rig.folder / f"feeds/{day}/part.parquet")
     assert night(rig) == 0
     rig.client.delete(day)
-    rig.client.ingest("cards", rig.points(20, 100), batch="wrong")
+    rig.client.ingest("cards", parquet(rig, 20, 100), batch="wrong", keep="card_id")
     rig.arm("commit.before")
-    rig.kestrel("run", "cards", "--job", day, "--scores", "--detach")
+    rig.kestrel("run", "cards", "--job", day, "--scores", "--on-repeat=first", "--detach")
     held = rig.caught("commit.before")
     rig.client.cancel(day)
     held.unlink()

@@ -18,7 +18,7 @@ def run(program: list[str], folder: Path) -> subprocess.CompletedProcess:
     )
 
 
-@pytest.mark.parametrize("page", ["start.md", "data.md", "queries.md"])
+@pytest.mark.parametrize("page", ["start.md", "data.md", "queries.md", "cards.md"])
 def test_a_page_runs_word_for_word(page, tmp_path):
     assert examples(page)
     for language, text in examples(page):

@@ -132,7 +132,7 @@ class Client:
         """Finds the neighbours of all points acknowledged so far, and returns once that has committed.
 
         The job goes on if this process ends, and the same call follows it again. `options` are
-        `scores`, `regions`, `max_replication` and `deadline_seconds`. Raises `JobFailedError` with the reason.
+        `scores`, `on_repeat`, `regions`, `max_replication` and `deadline_seconds`. Raises `JobFailedError` with the reason.
 
         A job that failed or was cancelled is retried on the batches that it had. If one has since been dropped,
         this raises `ConflictError`: `delete` the job to start afresh, or pass `same_batches` to use the dropped points.

@@ -160,6 +160,8 @@ def ranking(arguments: argparse.Namespace) -> dict:
         if not equals:
             raise InputError(f"--exclude is {text!r}; give a column and a file, such as card_id=@frozen.csv")
         values = read_values(value[1:], name) if value.startswith("@") else [value] if value else ["", None]
+        if not values:
+            print(f"note: {value[1:]} has no values, so it excludes nothing", file=sys.stderr)
         exclude.setdefault(name, []).extend(values)
     earlier = None if arguments.new_since is None else open_result(arguments, arguments.new_since)
     chosen = {name: getattr(arguments, name) for name in ("where", "batch", "by")}

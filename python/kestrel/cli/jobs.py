@@ -1,5 +1,6 @@
 """`kestrel run`, `plan`, `jobs`, `cancel`, `delete` and `expire`."""
 
+import dataclasses
 import functools
 import json
 
@@ -30,6 +31,11 @@ def register(commands) -> None:
     shared.add_job_options(parser)
     parser.add_argument(
         "--same-batches", action="store_true", help="retry it even on batches that have since been dropped"
+    )
+    parser.add_argument(
+        "--on-repeat",
+        choices=["fail", "first"],
+        help="if several batches have an id or a key: name it and fail (the default), or count it once, in the oldest",
     )
     parser.add_argument(
         "--afresh",
@@ -67,7 +73,7 @@ def _run(arguments) -> None:
     from kestrel.cluster.jobs import client, expiry
 
     etcd, patience = _connect(arguments)
-    options = shared.job_options(arguments)
+    options = dataclasses.replace(shared.job_options(arguments), on_repeat=arguments.on_repeat)
     if arguments.afresh and expiry.delete_if_stale(
         etcd, arguments.job, arguments.dataset, arguments.same_batches
     ):

@@ -1,5 +1,6 @@
 """`kestrel export`, `neighbors` and `verify`."""
 
+import argparse
 import dataclasses
 import json
 
@@ -17,6 +18,7 @@ def register(commands) -> None:
         "out", metavar="OUT", help="a folder, which appears whole or not at all, or a bucket's URL"
     )
     parser.add_argument("--fsync", action="store_true", help="make OUT survive a power cut before exiting")
+    parser.add_argument("--slice", type=_slice, metavar="I/N", help="only share I of N, counting from 0")
 
     parser = shared.add_cluster_command(commands, "neighbors", _neighbors, "show one point's neighbours")
     shared.add_result_argument(parser)
@@ -53,6 +55,13 @@ def register(commands) -> None:
     shared.add_input_options(parser)
 
 
+def _slice(text: str) -> tuple[int, int]:
+    number, _, count = text.partition("/")
+    if not (number.isdecimal() and count.isdecimal()):
+        raise argparse.ArgumentTypeError(f"{text!r} is no slice; write it as 7/400")
+    return int(number), int(count)
+
+
 def _result(arguments):
     from kestrel.cluster.storage.results import JobResult
 
@@ -61,8 +70,9 @@ def _result(arguments):
 
 def _export(arguments) -> None:
     result = _result(arguments)
-    result.export(arguments.out, fsync=arguments.fsync)
-    print(f"wrote {arguments.out}: {len(result):,} points, digest {result.report['digest']}")
+    result.export(arguments.out, fsync=arguments.fsync, slice=arguments.slice)
+    share = "slice {}/{} of ".format(*arguments.slice) if arguments.slice else ""
+    print(f"wrote {arguments.out}: {share}{len(result):,} points, digest {result.report['digest']}")
 
 
 def _neighbors(arguments) -> None:

@@ -141,7 +141,11 @@ def check_the_format(stored):
     client = etcd.connect(stored.config)
     assert Format.read(client).version == CURRENT
     assert not [entry.key for entry in client.list("") if isinstance(entry.value, Unchecked)]
-    assert len(client.list(keys.SEALED)) >= len(client.list(keys.MANIFESTS))
+    # In one read, since a job that was stored as queued may commit between two.
+    sealed, manifests = client.txn(
+        then=[etcd.Get(key, prefix=True) for key in (keys.SEALED, keys.MANIFESTS)]
+    ).reads
+    assert len(sealed) >= len(manifests)
 
 
 def check_the_listings(stored):

@@ -18,8 +18,8 @@ from kestrel.io.kept import joinable
 from kestrel.results.id_set import IdSet
 from kestrel.results.reader import first_neighbors_in, member_runs, row_schema
 
-# For more of a file's rows than this, fetching all of it is quicker than asking its node for each.
-_ROWS_PICKED_MAX = 2048
+# For more of a file's rows than this many and this share, fetching all of it is quicker than asking its node for each.
+_ROWS_PICKED_MAX, _SHARE_PICKED_MAX = 2048, 1 / 16
 # Kept columns are of any width, so few pieces are held at once.
 _PIECES_AT_ONCE = 6
 
@@ -76,7 +76,7 @@ class StoredRows:
 
     def rows_at(self, part: int, positions: np.ndarray) -> pa.Table:
         """The rows at those positions. The store picks out a few; for many, the whole file is fetched."""
-        if len(positions) > _ROWS_PICKED_MAX:
+        if len(positions) > max(_ROWS_PICKED_MAX, _SHARE_PICKED_MAX * self._files[part].rows):
             return _table(self._folder.fetch(self._files[part])).take(positions)
         rows = self._folder.read_rows(self._files[part], positions.tolist())
         return pa.table(list(zip(*rows, strict=True)), schema=row_schema(self.report))

@@ -11,6 +11,7 @@ from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass, replace
 from typing import Self
 
+import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
 
@@ -125,11 +126,13 @@ class StoredPiece:
     #: The positions of its rows, if it is only part of the file.
     span: range | None = None
     access: Access | None = None
+    #: The ids of rows that the job left out, as repeats of an earlier batch's.
+    repeats: Sequence[int] = ()
 
     @property
     def rows(self) -> int:
-        """The number of rows that the catalog records for it."""
-        return len(self.span) if self.span else self.file.rows
+        """The number of rows that the catalog records for it, less a shard's repeats."""
+        return len(self.span) if self.span else self.file.rows - len(self.repeats) * is_shard(self.file)
 
     @property
     def nodes(self) -> Sequence[str]:
@@ -156,7 +159,10 @@ class StoredPiece:
         for start, batch in self._read():
             for name in SCORE_COLUMNS if self.scores else ():
                 batch = batch.append_column(name, scores[name].slice(start, len(batch)).combine_chunks())
-            yield batch
+            if self.repeats:
+                batch = batch.filter(~np.isin(batch["id"].to_numpy(), np.array(self.repeats, np.uint64)))
+            if len(batch):
+                yield batch
 
     def _read(self) -> Iterator[tuple[int, pa.RecordBatch]]:
         """Each batch, with the position in the file of its first row."""
@@ -239,9 +245,19 @@ def _batch_pieces(etcd: Etcd, report: dict, columns: Sequence[str]) -> list[Stor
             f"batches of {report['dataset']} that job {report['job']} read have since been dropped, or are orphans; "
             "export it, and verify that against the input files"
         ) from None
+
+    def repeats(batch: str, file: DurableFile) -> list[int]:
+        notes = (note for note in report.get("repeats", ()) if note["batch"] == batch)
+        return [
+            point
+            for note in notes
+            if note["shard"] == file.name or not is_shard(file)
+            for point in note["ids"]
+        ]
+
     batches = zip(report["batches"], folders, located, strict=True)
     return [
-        StoredPiece(folder, f"batch {name}", file, columns)
+        StoredPiece(folder, f"batch {name}", file, columns, repeats=repeats(name, file))
         for name, folder, files in batches
         for file in files
     ]
