@@ -325,6 +325,67 @@ fn durable_outputs_go_to_the_first_mirror_that_answers_and_the_rest_stay_here() 
     assert_eq!((&again.written[0].checksum, &again.written[0].mirror), (&rows.checksum, &None));
 }
 
+const LARGE_BYTES: usize = 5_000_001;
+
+fn large_rows() -> Vec<u8> {
+    (0..LARGE_BYTES).map(|at| (at % 251) as u8).collect()
+}
+
+#[test]
+fn a_result_reaches_its_mirror_while_it_is_written_and_is_named_there_only_if_the_task_succeeds() {
+    static HAS_ARRIVED: Barrier = Barrier::new(2);
+    let nodes = Nodes::start();
+    let worker = nodes.worker(|task, _, files| {
+        let mut rows = files.create(Kind::HomeRows)?;
+        rows.write_all(&large_rows()).unwrap();
+        HAS_ARRIVED.wait();
+        assert_eq!(task.stage, Stage::Home, "planted");
+        rows.write_all(b"end").unwrap();
+        Ok(TaskOutput::default())
+    });
+    let counter = |name| nodes.servers[2].counters().into_iter().find(|each| each.0 == name).unwrap().1;
+    let run = |stage| {
+        let assignment =
+            Assignment { task: TaskId { stage, index: 7 }, ..nodes.assignment(Stage::Home, &[]) };
+        let enough = counter("bytes_received") + LARGE_BYTES as u64 / 2;
+        thread::scope(|scope| {
+            let running = scope.spawn(|| worker.run(&assignment));
+            let arrival = scope.spawn(|| wait_until(|| counter("bytes_received") > enough)).join();
+            let is_named = nodes.holds(2, Kind::HomeRows);
+            HAS_ARRIVED.wait();
+            assert!(arrival.is_ok() && !is_named);
+            running.join().unwrap()
+        })
+    };
+
+    assert!(run(Stage::Route).outcome.is_err());
+    wait_until(|| std::fs::read_dir(nodes._root.path().join("n2/tmp")).unwrap().next().is_none());
+    assert!(!nodes.holds(2, Kind::HomeRows));
+
+    let written = run(Stage::Home).written.remove(0);
+    assert_eq!(written.mirror.as_deref(), Some("n2"));
+    let copy = nodes.folders[2].read_blob(&name(Kind::HomeRows, 7), Some(written.checksum.parse().unwrap()));
+    assert!(copy.unwrap() == [&large_rows()[..], b"end"].concat());
+}
+
+#[test]
+fn a_result_whose_early_copy_fails_goes_to_the_next_mirror() {
+    let nodes = Nodes::start();
+    let worker = nodes.worker(|_, _, files| {
+        files.create(Kind::HomeRows)?.write_all(&large_rows()).unwrap();
+        Ok(TaskOutput::default())
+    });
+    for (attempt, first) in [(1, DEAD), (2, SILENT)] {
+        let receipt = worker.run(&Assignment {
+            attempt,
+            mirrors: vec![first, 0],
+            ..nodes.assignment(Stage::Home, &[])
+        });
+        assert_eq!(receipt.written[0].mirror.as_deref(), Some("n0"));
+    }
+    assert!(nodes.holds(0, Kind::HomeRows));
+}
+
 #[test]
 fn outputs_that_are_not_wanted_are_discarded() {
     let nodes = Nodes::start();

@@ -6,10 +6,11 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use bytes::{Bytes, BytesMut};
+use tokio::sync::watch;
 
 use crate::file::StoredFile;
 use crate::frame::{BLOB_SCHEMA, CHUNK_BYTES, Frame, encode_schema};
-use crate::index::{Index, MAGIC, prefix};
+use crate::index::{Entry, Index, MAGIC, prefix};
 use crate::sync::{sync_data, sync_names};
 use crate::{Folder, Name, Result, Stat};
 
@@ -113,10 +114,19 @@ impl Sealed {
     }
 }
 
+/// How much of a blob can be read from its draft.
+#[derive(Default)]
+pub(crate) struct Growth {
+    pub entries: Vec<Entry>,
+    /// Whether these are all, and the blob is to have its name.
+    pub is_final: bool,
+}
+
 /// Streams a blob to disk.
 pub struct BlobWriter {
     draft: Draft,
     pending: BytesMut,
+    growth: watch::Sender<Growth>,
 }
 
 impl BlobWriter {
@@ -124,7 +134,14 @@ impl BlobWriter {
         Ok(Self {
             draft: Draft::create(folder, name, &encode_schema(&BLOB_SCHEMA))?,
             pending: BytesMut::new(),
+            growth: watch::Sender::default(),
         })
+    }
+
+    /// What another thread needs to read each chunk once it is written.
+    pub(crate) fn follow(&self) -> Result<(Folder, Name, File, watch::Sender<Growth>)> {
+        let Draft { folder, name, writer, .. } = &self.draft;
+        Ok((folder.clone(), name.clone(), writer.get_ref().try_clone()?, self.growth.clone()))
     }
 
     /// Chunks end at fixed offsets, so the checksum does not depend on how the blob was handed over.
@@ -151,6 +168,10 @@ impl BlobWriter {
     }
 
     fn append_chunk(&mut self) -> Result<()> {
-        self.draft.append(&Frame::of_chunk(self.pending.split().freeze()))
+        self.draft.append(&Frame::of_chunk(self.pending.split().freeze()))?;
+        let _step = self.draft.folder.watch().writing();
+        self.draft.writer.flush()?;
+        self.growth.send_modify(|growth| growth.entries.extend(self.draft.index.entries.last()));
+        Ok(())
     }
 }

@@ -7,7 +7,7 @@ use std::sync::{Arc, Mutex};
 use bytes::Bytes;
 
 use crate::frame::Frame;
-use crate::index::{Index, PREFIX_BYTES, ReadAt, TAIL_BYTES, read_at};
+use crate::index::{Entry, Index, PREFIX_BYTES, ReadAt, TAIL_BYTES, read_at};
 use crate::uncached::Uncached;
 use crate::{ErrorKind, Folder, Name, Result, Sections, Stat, StoreError, failpoint};
 
@@ -48,6 +48,16 @@ impl IndexCache {
     }
 }
 
+/// Reads and checks the batch at `entry` of a file in `folder`.
+pub(crate) fn read_frame(folder: &Folder, read_at: impl ReadAt, entry: Entry) -> Result<Frame> {
+    let _step = folder.watch().reading();
+    failpoint::hit("store.read")?;
+    let start = entry.offset + PREFIX_BYTES as u64;
+    let mut header = Bytes::from(read_at(start, entry.stored_bytes() - PREFIX_BYTES)?);
+    let body = header.split_off(entry.header_bytes as usize);
+    Frame::verified(entry.key, header, body, entry.checksum)
+}
+
 /// An open file. It stays readable if it is deleted, and quarantines itself if it proves corrupt.
 pub(crate) struct StoredFile {
     pub folder: Folder,
@@ -63,16 +73,7 @@ impl StoredFile {
     }
 
     fn frame_by(&self, read_at: impl ReadAt, position: usize) -> Result<Frame> {
-        let entry = self.index.entries[position];
-        let read = || {
-            let _step = self.folder.watch().reading();
-            failpoint::hit("store.read")?;
-            let start = entry.offset + PREFIX_BYTES as u64;
-            let mut header = Bytes::from(read_at(start, entry.stored_bytes() - PREFIX_BYTES)?);
-            let body = header.split_off(entry.header_bytes as usize);
-            Frame::verified(entry.key, header, body, entry.checksum)
-        };
-        read().map_err(|error| self.failed(error))
+        read_frame(&self.folder, read_at, self.index.entries[position]).map_err(|error| self.failed(error))
     }
 
     pub fn frames(&self, key: Option<u32>) -> impl Iterator<Item = Result<Frame>> {

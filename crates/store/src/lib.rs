@@ -24,7 +24,7 @@ mod watch;
 
 pub use draft::{BlobWriter, Durability, Sealed};
 pub use error::{ErrorKind, Result, StoreError};
-pub use flight::{Client, Credentials, Gate, Held, Peer, Server, ServerConfig, Stop};
+pub use flight::{Client, Credentials, Gate, Held, Peer, Server, ServerConfig, Stop, Upload};
 pub use folder::{Folder, Listed, Space};
 pub use frame::{Sections, section_bytes};
 pub use index::{Checksum, Stat};

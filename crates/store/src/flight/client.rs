@@ -2,13 +2,14 @@
 //! or finds its disk stuck.
 
 use std::collections::HashMap;
+use std::pin::pin;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
 use arrow_flight::{Action, FlightData, FlightDescriptor};
 use bytes::Bytes;
-use futures::{SinkExt, StreamExt, future, stream};
+use futures::{SinkExt, Stream, StreamExt, future, stream};
 use serde::de::DeserializeOwned;
 use tokio::sync::watch;
 
@@ -32,7 +33,7 @@ const SUSPICION: Duration = Duration::from_secs(10);
 const GIVEN_UP: Duration = Duration::from_millis(500);
 /// Enough to hide round trips, and few enough that a thousand senders do not swamp one receiver.
 const PEERS_AT_ONCE: usize = 16;
-const STOP_POLL: Duration = Duration::from_millis(20);
+pub(super) const STOP_POLL: Duration = Duration::from_millis(20);
 
 /// Set by another thread, to end a call with [`ErrorKind::Cancelled`].
 pub type Stop<'a> = &'a AtomicBool;
@@ -50,7 +51,7 @@ pub struct Held {
 #[derive(Clone)]
 pub struct Client {
     pool: Arc<Pool>,
-    slack: u32,
+    pub(super) slack: u32,
     silence: Duration,
     timeout: Option<Duration>,
     /// Whether another peer would do as well.
@@ -135,7 +136,7 @@ impl Client {
         let schema = encode_schema(&BLOB_SCHEMA);
         let frames = || blob.chunks(CHUNK_BYTES).map(|chunk| Ok(Frame::of_chunk(blob.slice_ref(chunk))));
         let put = Put { name: name.clone(), durability };
-        self.block(stop, self.call(peer, |connection| upload(connection, &put, &schema, frames())))
+        self.put_frames(peer, &put, &schema, || stream::iter(frames()), stop)
     }
 
     /// Sends a file of `folder`, of either shape.
@@ -149,7 +150,19 @@ impl Client {
     ) -> Result<Stat> {
         let stored = folder.open_file(name, None)?;
         let (put, schema) = (Put { name: name.clone(), durability }, &stored.index.schema_message);
-        self.block(stop, self.call(peer, |connection| upload(connection, &put, schema, stored.frames(None))))
+        self.put_frames(peer, &put, schema, || stream::iter(stored.frames(None)), stop)
+    }
+
+    /// `frames` gives all of the file each time that it is called.
+    pub(super) fn put_frames<S: Stream<Item = Result<Frame>>>(
+        &self,
+        peer: &Peer,
+        put: &Put,
+        schema: &Bytes,
+        frames: impl Fn() -> S,
+        stop: Stop,
+    ) -> Result<Stat> {
+        self.block(stop, self.call(peer, |connection| upload(connection, put, schema, frames())))
     }
 
     /// Reads the first good copy.
@@ -412,14 +425,15 @@ async fn upload(
     connection: Connection,
     put: &Put,
     schema: &Bytes,
-    frames: impl Iterator<Item = Result<Frame>>,
+    frames: impl Stream<Item = Result<Frame>>,
 ) -> Result<Stat> {
     let (mut sender, messages) = futures::channel::mpsc::channel(1);
     let send = async move {
         let mut index = Index::new(schema.clone())?;
         let descriptor = FlightDescriptor::new_cmd(wire::encode(put));
         let mut message = FlightData::new().with_descriptor(descriptor).with_data_header(schema.clone());
-        for frame in frames {
+        let mut frames = pin!(frames);
+        while let Some(frame) = frames.next().await {
             // If the server has stopped listening, its answer says why.
             if sender.send(message).await.is_err() {
                 return Ok(());

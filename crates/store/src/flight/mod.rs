@@ -6,6 +6,7 @@ mod connection;
 mod download;
 mod server;
 mod service;
+mod upload;
 mod visitors;
 mod wire;
 
@@ -13,3 +14,4 @@ pub use client::{Client, Held, Stop};
 pub use connection::{Credentials, Peer};
 pub use server::{Server, ServerConfig};
 pub use service::Gate;
+pub use upload::Upload;
