@@ -6,10 +6,12 @@
 //! A member whose disk is stuck still gives its status, and if it was the leader it still renews leases. So the
 //! member in use is also asked, in the background, for a read that needs the quorum. It is left only for another
 //! that answers that read first, so slow disks everywhere move no one.
+//!
+//! Thousands of clients do this for ever, so each request counts. See `journal/etcd-load.md`.
 
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Mutex};
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, UNIX_EPOCH};
 
 use etcd_client::{Client, ConnectOptions, Error, StatusResponse};
 use futures::future::select_ok;
@@ -36,6 +38,16 @@ const CHECK_PERIOD: Duration = Duration::from_secs(2);
 const CHECK_HEAD_START: Duration = Duration::from_millis(1500);
 /// The key that a check reads. Whether it exists, or may be read, makes no difference.
 const CHECK_KEY: &str = "/kestrel/check";
+
+/// Sleeps until the last tick of the wall clock within `pause`, or for all of it if it holds none.
+///
+/// Waking costs etcd more than answering does, and reads that come together share one round of its quorum. So all
+/// machines send their periodic requests on the same ticks. Clocks that differ only lose that saving.
+pub async fn sleep_to_a_tick(pause: Duration) {
+    let end = UNIX_EPOCH.elapsed().unwrap_or_default() + pause;
+    let past_the_tick = Duration::from_nanos((end.as_nanos() % PATIENCE.as_nanos()) as u64);
+    sleep(pause.checked_sub(past_the_tick).unwrap_or(pause)).await
+}
 
 /// Why a request failed, in the terms that decide whether it may be sent again.
 #[derive(Clone, Debug)]
@@ -191,7 +203,16 @@ impl Members {
             })
         });
         tokio::select! {
-            _ = read(member) => {}
+            reply = read(member) => {
+                // That shows more than a probe would, so a client that only watches needs none.
+                let mut current = self.current.lock().unwrap();
+                if let Some(header) = reply.as_ref().ok().and_then(|reply| reply.header())
+                    && current.0 == (Route { member, term: header.raft_term() })
+                    && header.cluster_id() == self.cluster_id.load(Ordering::Relaxed)
+                {
+                    current.1 = Some(Instant::now());
+                }
+            }
             Ok((route, _)) = select_ok(rivals) => {
                 // After any search, which would put the stuck member back.
                 let _search = self.search.lock().await;
@@ -262,7 +283,7 @@ impl Members {
     /// Resolves once a stream opened by `route` may have gone deaf. Free while a lease is being renewed.
     pub async fn deaf(self: &Arc<Self>, route: Route) {
         loop {
-            sleep(PATIENCE).await;
+            sleep_to_a_tick(PATIENCE).await;
             if self.route(LAX_FRESH).await.is_ok_and(|now| now.member != route.member) {
                 return;
             }
@@ -273,14 +294,14 @@ impl Members {
     pub async fn send<T, F>(
         self: &Arc<Self>,
         fresh: Duration,
-        request: impl FnOnce(Client) -> F,
+        request: impl FnOnce(Client, Route) -> F,
     ) -> Result<(T, Route), Fault>
     where
         F: Future<Output = Result<T, Error>>,
     {
         let route = self.route(fresh).await?;
         let outcome = tokio::select! {
-            reply = request(self.client(route.member).await?) => reply.map_err(Fault::from),
+            reply = request(self.client(route.member).await?, route) => reply.map_err(Fault::from),
             // Lax requests look seldom: thousands of them wait together, just when etcd has least time.
             () = self.superseded(route, fresh / 4) => Err(Fault::Unknown("its member or leader changed".into())),
             () = sleep(REQUEST_TIMEOUT) => Err(Fault::Unknown("the request timed out".into())),

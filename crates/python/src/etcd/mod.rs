@@ -9,10 +9,10 @@ use std::time::Duration;
 
 use etcd_client::{
     AlarmAction, AlarmOptions, AlarmType, Certificate, Client, Compare, CompareOp, ConnectOptions,
-    DeleteOptions, Error, EventType, GetOptions, Identity, KeyValue, MemberAddOptions, PutOptions,
-    TlsOptions, Txn, TxnOp, TxnOpResponse, WatchOptions, WatchStream,
+    DeleteOptions, Error, EventType, GetOptions, Identity, KeyValue, LeaseKeepAliveStream, LeaseKeeper,
+    MemberAddOptions, PutOptions, TlsOptions, Txn, TxnOp, TxnOpResponse, WatchOptions, WatchStream,
 };
-use failover::{FRESH, Fault, LAX_FRESH, Members, Route};
+use failover::{FRESH, Fault, LAX_FRESH, Members, Route, sleep_to_a_tick};
 use per_process::PerProcess;
 use pyo3::exceptions::{PyException, PyValueError};
 use pyo3::prelude::*;
@@ -133,7 +133,7 @@ impl EtcdClient {
     where
         F: Future<Output = Result<T, Error>> + Send,
     {
-        Ok(block_on(py, self.connections(py).send(FRESH, request))?.0)
+        Ok(block_on(py, self.connections(py).send(FRESH, |client, _| request(client)))?.0)
     }
 }
 
@@ -196,7 +196,7 @@ impl EtcdClient {
     fn watch(&self, py: Python<'_>, prefix: String, after: i64) -> PyResult<Watch> {
         let options = WatchOptions::new().with_prefix().with_start_revision(after + 1);
         let members = self.connections(py);
-        let open = members.send(LAX_FRESH, |client| async move {
+        let open = members.send(LAX_FRESH, |client, _| async move {
             client
                 .watch_client()
                 .max_decoding_message_size(REPLY_BYTES_MAX)
@@ -266,19 +266,35 @@ impl EtcdClient {
     }
 }
 
+/// The two ends of an open stream of renewals.
+type Renewals = (LeaseKeeper, LeaseKeepAliveStream);
+
+/// Renews a lease on the `open` stream, or on a new one if that fails. `None` if the lease has expired.
+async fn renew_once(mut client: Client, id: i64, open: Option<Renewals>) -> Result<Option<Renewals>, Error> {
+    if let Some((mut keeper, mut replies)) = open
+        && keeper.keep_alive().await.is_ok()
+        && matches!(replies.message().await, Ok(Some(reply)) if reply.ttl() > 0)
+    {
+        return Ok(Some((keeper, replies)));
+    }
+    match client.lease_keep_alive(id).await {
+        Err(Error::LeaseKeepAliveError(reason)) if reason.contains("not found") => Ok(None),
+        other => other.map(Some),
+    }
+}
+
 async fn renew(members: Arc<Members>, id: i64, period: Duration, lost: watch::Sender<bool>) {
-    let mut pause = period;
+    let (mut pause, mut kept) = (period, None);
     while !*lost.borrow() {
-        sleep(pause).await;
-        let renewal = members.send(LAX_FRESH, |mut client| async move {
-            match client.lease_keep_alive(id).await {
-                Err(Error::LeaseKeepAliveError(reason)) if reason.contains("not found") => Ok(false),
-                other => other.map(|_| true),
-            }
+        sleep_to_a_tick(pause).await;
+        let renewal = members.send(LAX_FRESH, |client, route| {
+            // A member that has been left may be a deposed leader, whose renewals count for nothing.
+            let open = kept.take().and_then(|(open, by)| (by == route).then_some(open));
+            renew_once(client, id, open)
         });
         match renewal.await {
-            Ok((true, _)) => pause = period,
-            Ok((false, _)) => drop(lost.send_replace(true)),
+            Ok((Some(open), route)) => (pause, kept) = (period, Some((open, route))),
+            Ok((None, _)) => drop(lost.send_replace(true)),
             // Only etcd may say that a lease is over: without a quorum it expires nothing.
             Err(_) => pause = period / 6,
         }
