@@ -1,6 +1,6 @@
 """What many machines ask of etcd while they only keep their places, and what that costs its members.
 
-    python bench/etcd_load.py /tmp/etcd-load 400 1000
+    python bench/etcd_load.py /tmp/etcd-load 100 400
 
 It starts a cluster of three hosts. Each further machine is a stand-in in this process, with the three clients, the
 leases, the watches and the collector's reads of a real one. Their keys have a prefix of their own.
