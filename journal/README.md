@@ -85,6 +85,9 @@ as a sketch, and was *lent* whole. *Letters* are blocks of mail, and *tiles* wer
 | [owners-and-helpers](owners-and-helpers.md) | How is the scheduler divided, and what makes a death cheap? | A region's task runs only where all its state is. Lost regions go to different hosts. | Yes. With one node to a host, a death still costs more than the aim. |
 | [replay](replay.md) | Can the simulation show what 400 separate machines did? | Yes, from their report: `match` to within 1%, and a loss to within 7%. It has the baseline for losses, racks and 1,000 machines. | Yes. |
 | [cheap-steps](cheap-steps.md) | Why did a step of the schedule take 17 ms at 400 machines? | Garbage collection, and walks over every file. It now takes a quarter of that. | Yes. |
+| [first-minute](first-minute.md) | Why did 400 machines start slowly, and wait at the end? | A ping's limit of one second, a blind limit on `plan`, and a second copy that was sent last. | Yes, but the remedies are untimed. |
+| [etcd-load](etcd-load.md) | On what did etcd's leader use 0.6 of a core? | Idle clients' checks, renewals and probes. They now take 0.24. | Yes. |
+| [verify-at-scale](verify-at-scale.md) | How can `verify` end in 200 s on 400 machines? | A sieve in float32, relays in its join, and small shares. | As an estimate. |
 
 ## Storage and the cluster
 
