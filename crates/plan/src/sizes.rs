@@ -60,6 +60,12 @@ pub fn regions_max(spec: &JobSpec) -> u32 {
     spec.regions.unwrap_or(wanted.max(regions_for(spec.points as f64, easy_capacity(spec)))).max(1)
 }
 
+/// The most parts in one diagram, for regions of so many points.
+pub fn diagram_parts_max(spec: &JobSpec, region_points: f64) -> usize {
+    let is_large = region_points >= PART_POINTS && task_memory(spec) >= LARGE_DIAGRAM_MEMORY_MIN;
+    if is_large { LARGE_DIAGRAM_PARTS_MAX } else { DIAGRAM_PARTS_MAX }
+}
+
 /// The nodes of the largest host.
 pub fn host_workers(spec: &JobSpec) -> u32 {
     spec.host_workers_max.max(spec.workers.div_ceil(spec.host_count()))

@@ -77,6 +77,11 @@ pub const HALF_TRUSTED_PROBES: f64 = 256.0;
 
 /// The most parts in one diagram. Routing scores each point against every pivot, about 0.6 µs for a thousand.
 pub const DIAGRAM_PARTS_MAX: usize = 1536;
+/// The same for regions of [`PART_POINTS`] or more, for which a second level would cost far more in sketches than it
+/// saves in planning and routing (`journal/bug-many-regions-left-empty.md`).
+pub const LARGE_DIAGRAM_PARTS_MAX: usize = 4096;
+/// The bytes that a task must have for such a diagram, whose tables of pairs of parts take up to an eighth of this.
+pub const LARGE_DIAGRAM_MEMORY_MIN: f64 = 1.1e9;
 /// The rows for each part that k-means looks at. It only gives the descent its start.
 pub const SHAPING_ROWS_PER_PART: usize = 100;
 /// Faces are refined if a typical radius lies between these multiples of the cloud's greatest standard deviation.
@@ -93,9 +98,9 @@ pub const REFINING_ROWS_PER_PART_MIN: usize = 1500;
 pub const REFINED_SAMPLE_PER_PART_MIN: usize = 150;
 /// The share of the time spent on a cloud's crossings that may go to refining its faces, which saves about 8% of it.
 pub const REFINING_TIME_SHARE: f64 = 0.08;
-/// The share of the work after the home search that is charged to a region's own crossings. The rest goes by its points.
-/// Crossings predict twice this share, but `balance` moves that work between neighbours (`journal/forecast.md`).
-pub const CROSSING_WORK_SHARE: f64 = 0.3;
+/// The least share of the work after the home search that is charged to a region's own crossings. A region that has a host
+/// to itself is charged all of it. That sends 2% more sketches, which regions that share their cores need not (`journal/equal-work.md`).
+pub const CROSSING_WORK_SHARE_MIN: f64 = 0.3;
 /// A part of a refined diagram is cut again only if its load is above this.
 pub const REFINED_LOAD_MAX: f64 = 1.6;
 /// A cloud of at least this load is first searched for small dense cores, which one diagram could not balance.
@@ -112,6 +117,8 @@ pub const CUT_REMOTE_QUERIES: f64 = 0.9;
 pub const STRAY_REMOTE_QUERIES: f64 = 0.06;
 /// A region's few probes are pooled with this many that behave as the draft guessed.
 pub const PRIOR_PROBES: f64 = 12.0;
+/// And with this many more, if the descent counted the region's crossings. That count errs by 12%, as so many probes do.
+pub const COUNTED_PRIOR_PROBES: f64 = 300.0;
 /// The support radii that the forecast tries, in typical radii of their borders.
 pub const SUPPORT_RADII: [f32; 8] = [0.8, 1.0, 1.15, 1.3, 1.5, 1.75, 2.1, 2.6];
 /// And the depths, as shares of the support radius.
@@ -168,6 +175,11 @@ pub const LOST_INDEX_COPIES: f64 = 2.0;
 /// Those copies only save time, so they get room for at most this share of the regions. It is also the most by which
 /// a host is taken to exceed its share of the bytes, and the loss that a plan allows for if it cannot for a whole host.
 pub const SMALL_LOSS_SHARE: f64 = 0.05;
+/// A plan keeps room under the limit for the loss of this share of its hosts, rounded, and never of less than one.
+pub const LOST_HOSTS_SHARE: f64 = 0.02;
+/// The bytes that rebuild a region of each host after the first, over the region's share of the input: its files again,
+/// and the copies that a dozen helpers work from. An estimate.
+pub const REBUILT_REGION_COPIES: f64 = 5.0;
 /// The error of a forecast's bytes at borders that more probes would not cure, as a share of them (`journal/forecast.md`).
 pub const BORDER_BYTES_ERROR: f64 = 0.04;
 /// From this many nodes on, one is worth leaving without a region, if each is a host (`journal/stealing.md`).
@@ -304,11 +316,16 @@ pub mod descent {
     pub const STEPS_MAX: usize = 800;
     /// A face this many radii from a row no longer counts. At 1 there were 3% more bytes, and at 2.5 as many.
     pub const KERNEL_RADII: f32 = 1.75;
-    /// A radius counts as at least this share of the median, so that no row's gradient drowns the rest.
-    pub const RADIUS_SHARE_MIN: f32 = 0.3;
+    /// The work that one unit of the smooth count causes, in points' work at home. Smooth clouds do best with less
+    /// than this, and lumpy ones with up to 0.9 (`journal/equal-work.md`).
+    pub const CROSSING_COST: f64 = 0.55;
+    /// The rounds in which parts that fill their memory hand work to the others.
+    pub const FILLING_ROUNDS: usize = 3;
     /// The first step moves a pivot by this share of the distance to the next; steps then shrink to nothing.
     /// At 0.04 there were 2% more bytes, and at 0.25 some parts were left empty.
     pub const RATE: f32 = 0.12;
+    /// The share of the steps, at the end, in which only biases move. Without them the fullest part was 3% fuller.
+    pub const SETTLING_SHARE: f32 = 0.15;
     /// The share of a part's excess of load that one step sheds.
     pub const BIAS_GAIN: f32 = 0.2;
     /// The most that one step moves a part's faces, as a share of the distance to the next pivot.

@@ -52,14 +52,21 @@ fn fullest_over_mean(plan: &Plan, points: &Points) -> f64 {
 
 /// Remote queries for each point, with the radii that its home would find.
 fn remote_queries(plan: &Plan, points: &Points) -> f64 {
-    let count = |(region, rows): (u32, Vec<u32>)| {
+    remote_queries_to(plan, points).iter().sum::<f64>() / points.len() as f64
+}
+
+/// How many of those each region gets.
+fn remote_queries_to(plan: &Plan, points: &Points) -> Vec<f64> {
+    let find = |(region, rows): (u32, Vec<u32>)| {
         let index = Index::build(points.select(&rows));
         let lists = index.self_neighbours(20, None, &|| false).unwrap();
         let radii: Vec<f64> =
             (0..rows.len()).map(|row| lists.row(row).1.get(19).copied().unwrap_or(f64::INFINITY)).collect();
-        plan.remote_queries(region, index.points(), &radii).len()
+        plan.remote_queries(region, index.points(), &radii)
     };
-    (0..).zip(members(plan, points)).map(count).sum::<usize>() as f64 / points.len() as f64
+    let mut counts = vec![0.0; plan.regions() as usize];
+    (0..).zip(members(plan, points)).flat_map(find).for_each(|remote| counts[remote.region as usize] += 1.0);
+    counts
 }
 
 #[test]
@@ -268,6 +275,30 @@ fn a_long_job_moves_its_faces_to_where_fewer_balls_cross() {
     };
     let (refined, hurried) = (crossings(1), crossings(100_000));
     assert!(refined < 0.9 * hurried, "{refined} and {hurried}");
+}
+
+#[test]
+fn separate_machines_get_regions_of_equal_work_with_their_crossings_counted() {
+    // Lumps, which overlap in the middle of the cloud and lie apart at its edge.
+    let points = points(300_000, |row, dice| {
+        let centre = cloud(6, &mut Dice::new(row as u64 % 60));
+        centre.iter().map(|x| x * [0.3, 1.5][row % 2] + 0.4 * dice.normal()).collect()
+    });
+    let plan = plan_larger(JobSpec { regions: Some(64), ..job(&points, 2) }, &points).plan;
+    let crossings = remote_queries_to(&plan, &points);
+    let (all, members) = (crossings.iter().sum::<f64>(), members(&plan, &points));
+    // Half of a region's work follows its points, and half its crossings.
+    let work = |(rows, crossed): (&Vec<u32>, &f64)| 32.0 * (rows.len() as f64 / 300_000.0 + crossed / all);
+    let busiest = members.iter().zip(&crossings).map(work).fold(0.0, f64::max);
+    assert!(busiest < 2.0, "{busiest} times the mean");
+}
+
+#[test]
+fn a_cloud_of_more_regions_than_one_diagram_has_parts_fills_them_all() {
+    let points = points(100_000, |_, dice| cloud(8, dice));
+    let plan = plan_larger(JobSpec { regions: Some(1600), ..job(&points, 2) }, &points).plan;
+    assert_eq!(members(&plan, &points).iter().filter(|rows| rows.is_empty()).count(), 0);
+    assert!(fullest_over_mean(&plan, &points) < 3.0);
 }
 
 #[test]

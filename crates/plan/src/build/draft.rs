@@ -22,6 +22,10 @@ pub struct Request {
     pub small_pieces: bool,
     /// The cores of all workers together, which wait while the plan is made.
     pub cores: u32,
+    /// A cloud of more regions than this is cut in two levels.
+    pub diagram_parts_max: usize,
+    /// The share of the work after the home search that is charged to a region's own crossings. The rest goes by its points.
+    pub crossing_work_share: f64,
 }
 
 impl Request {
@@ -39,6 +43,8 @@ pub struct Draft {
     pub seconds: Vec<f64>,
     /// A guess at each sampled point's remote queries, from the cuts that it lies in.
     pub remote_queries: Vec<f64>,
+    /// Where the descent counted crossings: the later work of each sampled point, over the mean of its cloud's.
+    pub later_factors: Vec<Option<f32>>,
 }
 
 /// Where a plan's cuts would be and what they would cost, which is known for a small share of the work of making them.
@@ -91,13 +97,14 @@ pub fn draft(
         }
         false => loads(density, request, &seconds),
     };
-    let tree = grow(density, request, seams, &Weights { loads, later_seconds }, cancelled);
+    let mut tree = grow(density, request, seams, &Weights { loads, later_seconds }, cancelled);
     let mut remote_queries = vec![0.0; seconds.len()];
     for cut in &tree.cuts {
         let each = costs::cut_remote_queries(cut.reach, cut.parts as f64);
         cut.rows.iter().for_each(|&row| remote_queries[row as usize] += each);
     }
-    Draft { plan: deal(tree, request), seconds, remote_queries }
+    let later_factors = std::mem::take(&mut tree.later_factors);
+    Draft { plan: deal(tree, request), seconds, remote_queries, later_factors }
 }
 
 fn sum(values: &[f64], rows: &[u32]) -> f64 {

@@ -12,7 +12,7 @@ use super::balance::{Cloud, Pivots};
 use super::bundles::{Bundle, gather};
 use super::draft::Request;
 use super::gaps::{Clusters, find_clusters};
-use super::refine::{Goal, refine};
+use super::refine::{Goal, Refined, refine};
 use super::spheres::{bounding_ball, find_dense_core, find_shell};
 use crate::costs;
 use crate::estimate::density::DensityModel;
@@ -46,6 +46,8 @@ pub struct Tree {
     pub cuts: Vec<CloudCut>,
     /// The cell outside each bounding ball, and the cell whose region it joins.
     pub overflow_cells: Vec<(u32, u32)>,
+    /// See [`super::draft::Draft::later_factors`].
+    pub later_factors: Vec<Option<f32>>,
 }
 
 /// Dense cores and gaps, by the hash of the rows that they part. They do not depend on loads, so all drafts share them.
@@ -83,8 +85,8 @@ pub fn grow(
     weights: &Weights,
     cancelled: Cancelled,
 ) -> Tree {
-    let mut grower =
-        Grower { density, request, seams, weights, cancelled, is_in_ball: false, tree: Tree::default() };
+    let tree = Tree { later_factors: vec![None; weights.later_seconds.len()], ..Tree::default() };
+    let mut grower = Grower { density, request, seams, weights, cancelled, is_in_ball: false, tree };
     let (root, bundles) = grower.grow((0..weights.loads.len() as u32).collect(), 0);
     if grower.tree.nodes.is_empty() {
         grower.tree.nodes.push(Node { splitter: Splitter::Whole, children: vec![root] });
@@ -201,10 +203,9 @@ impl Grower<'_> {
         let local =
             frame.place_rows(vectors, &rows[..rows.len().min(if is_dry { CORE_ROWS } else { usize::MAX })]);
         let cloud = Cloud { dim: vectors.dim, local: &local, loads: &loads[..local.len() / vectors.dim] };
-        let radii =
-            Vec::from_iter(rows.iter().map(|&row| (sample[row as usize].radius * frame.scale) as f32));
+        let radii = rows.iter().map(|&row| sample[row as usize].radius * frame.scale);
         // A sampled point's radius is borrowed from a probe, perhaps of another scale. The rows' own spacing cannot be so wrong.
-        let radius = median(radii.iter().map(|&radius| radius.into())).unwrap_or(0.0).min(cloud.spacing());
+        let radius = median(radii).unwrap_or(0.0).min(cloud.spacing());
         let reach = (radius / cloud.spread()).min(REFINED_RADII.end * 2.0);
         self.tree.cuts.push(CloudCut { rows: rows.to_vec(), reach, parts: targets.len() });
         if is_dry {
@@ -212,9 +213,10 @@ impl Grower<'_> {
         }
         let start = cloud.split(&targets);
         let refined =
-            REFINED_RADII.contains(&reach).then(|| self.refine(&cloud, rows, &radii, &targets, &start));
-        let ((pivots, biases), loads) = refined.flatten().unwrap_or_else(|| {
-            (cloud.level(&targets, &start.0, start.1).unwrap_or_else(|| cloud.halve(&targets)), Vec::new())
+            REFINED_RADII.contains(&reach).then(|| self.refine(&cloud, rows, radius, &targets, &start));
+        let ((pivots, biases), Refined { loads, crossing_shares }) = refined.flatten().unwrap_or_else(|| {
+            let level = cloud.level(&targets, &start.0, start.1);
+            (level.unwrap_or_else(|| cloud.halve(&targets)), Refined::default())
         });
         let splitter = Splitter::Diagram(Diagram::new(frame, &pivots, &biases));
         let mut parting = Parting::new(splitter, biases.len(), false, vectors, rows);
@@ -223,9 +225,15 @@ impl Grower<'_> {
             load <= REFINED_LOAD_MAX && self.weigh(rows).1 <= REFINED_LOAD_MAX * self.request.region_points
         };
         let parts = loads.iter().zip(&targets).zip(&parting.parts);
-        parting.settled = parts
-            .map(|((&load, &target), rows)| is_settled(load / target.max(1.0), rows).then_some(target))
-            .collect();
+        parting.settled =
+            parts.map(|((&load, &target), rows)| is_settled(load, rows).then_some(target)).collect();
+        let points = self.weigh(rows).1;
+        for (share, rows) in crossing_shares.iter().zip(&parting.parts) {
+            let factor = (share * points / self.weigh(rows).1) as f32;
+            for &row in rows {
+                *self.tree.later_factors[row as usize].get_or_insert(1.0) *= factor;
+            }
+        }
         Some(parting)
     }
 
@@ -235,10 +243,10 @@ impl Grower<'_> {
         &self,
         cloud: &Cloud,
         rows: &[u32],
-        radii: &[f32],
+        radius: f64,
         targets: &[f64],
         start: &Pivots,
-    ) -> Option<(Pivots, Vec<f64>)> {
+    ) -> Option<(Pivots, Refined)> {
         let (parts, sample) = (targets.len(), || rows.iter().map(|&row| &self.density.sample[row as usize]));
         let later: f64 = rows.iter().map(|&row| self.weights.later_seconds[row as usize]).sum();
         let patience = REFINING_TIME_SHARE * later / f64::from(self.request.cores);
@@ -247,18 +255,18 @@ impl Grower<'_> {
             return None;
         }
         let goal = Goal {
-            radii,
+            radius: radius as f32,
             footprints: &Vec::from_iter(sample().map(|sampled| sampled.points / self.request.region_points)),
             targets,
-            crossing_share: CROSSING_WORK_SHARE * later
-                / (later + sample().map(|sampled| sampled.seconds).sum::<f64>()),
+            crossing_share: self.request.crossing_work_share,
             effort: effort.min(REFINING_ROWS_FEW_PARTS.max(REFINING_ROWS_PER_PART * parts)),
         };
         let (mut pivots, mut biases) = start.clone();
-        let loads = refine(cloud, &goal, &mut pivots, &mut biases);
-        let excess: f64 = loads.iter().zip(targets).map(|(load, target)| (load - target).max(0.0)).sum();
+        let refined = refine(cloud, &goal, &mut pivots, &mut biases);
+        let excess: f64 =
+            refined.loads.iter().zip(targets).map(|(load, target)| (load - target).max(0.0)).sum();
         let is_sound = biases.iter().chain(&pivots).all(|value| value.is_finite());
-        (is_sound && excess < EXCESS_MAX * targets.iter().sum::<f64>()).then_some(((pivots, biases), loads))
+        (is_sound && excess < EXCESS_MAX * targets.iter().sum::<f64>()).then_some(((pivots, biases), refined))
     }
 
     /// The loads of the parts of a connected cloud: whole regions, and a remainder if it cannot be spread over them.
@@ -266,7 +274,7 @@ impl Grower<'_> {
         // A cloud that is most of the job must not take a region that the rest needs.
         let is_most = load > 0.5 * f64::from(self.request.regions);
         let whole = if is_most { (load + 0.1).floor() } else { load.round() }.max(1.0) as usize;
-        if whole > DIAGRAM_PARTS_MAX.min(rows) {
+        if whole > self.request.diagram_parts_max.min(rows) {
             let parts = whole.isqrt().clamp(2, rows);
             let share = |part| ((part + 1) * whole / parts - part * whole / parts) as f64 / whole as f64;
             return (0..parts).map(|part| load * share(part)).collect();

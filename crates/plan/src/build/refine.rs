@@ -15,7 +15,6 @@ use kestrel_partition::rounded;
 use kestrel_search::simd::{Floats, Kernel, LANES, Simd, set_bits, vectorised, with_simd};
 
 use super::balance::Cloud;
-use crate::stats::median;
 use crate::tuning::descent::*;
 
 /// Rows scored together, so that each block of pivots is loaded once for all of them.
@@ -25,29 +24,35 @@ const KERNEL_HEIGHT: f32 = 1.23;
 
 /// What the descent is asked to do.
 pub struct Goal<'a> {
-    /// Each row's radius, in the cloud's coordinates.
-    pub radii: &'a [f32],
+    /// The typical radius, in the cloud's coordinates. It stands for every row's. With the radii that rows borrow from
+    /// probes, faces would shun the very probes that the forecast then counts (`journal/equal-work.md`).
+    pub radius: f32,
     /// The load that each row stands for by its memory alone. No part is given less load than its rows' sum.
     pub footprints: &'a [f64],
     /// The load that each part should carry.
     pub targets: &'a [f64],
-    /// The share of all load that is caused by crossings, and falls on the parts on both sides of them.
+    /// The share of the work of crossings that is charged to the parts on both sides of them. The rest goes by the rows' loads.
     pub crossing_share: f64,
     /// How many rows the descent may score in all, which sets its time.
     pub effort: usize,
 }
 
-/// Improves these pivots and biases in place, and returns the load that each part then carries.
-/// The pivots come back as a diagram will hold them.
-pub fn refine(cloud: &Cloud, goal: &Goal, pivots: &mut Vec<f32>, biases: &mut [f32]) -> Vec<f64> {
+/// What the descent leaves each part with.
+#[derive(Default)]
+pub struct Refined {
+    pub loads: Vec<f64>,
+    /// Its share of the work that crossings cause.
+    pub crossing_shares: Vec<f64>,
+}
+
+/// Improves these pivots and biases in place. The pivots come back as a diagram will hold them.
+pub fn refine(cloud: &Cloud, goal: &Goal, pivots: &mut Vec<f32>, biases: &mut [f32]) -> Refined {
     let (dim, rows) = (cloud.dim, cloud.loads.len());
     let batch = (BATCH_ROWS_PER_PART * biases.len()).max(goal.effort / STEPS_MAX).min(rows);
-    let typical = median(goal.radii.iter().map(|&radius| radius.into())).unwrap_or(0.0) as f32;
-    let width = |radius: &f32| KERNEL_RADII * radius.max(RADIUS_SHARE_MIN * typical + 1e-6);
     let mut count = Count {
         cloud,
         goal,
-        widths: goal.radii.iter().map(width).collect(),
+        width: KERNEL_RADII * goal.radius,
         mean_load: cloud.loads.iter().sum::<f64>() / rows as f64,
         prices: vec![0.0; biases.len()],
         mean: 0.0,
@@ -58,14 +63,16 @@ pub fn refine(cloud: &Cloud, goal: &Goal, pivots: &mut Vec<f32>, biases: &mut [f
     for step in 0..steps {
         let sums = count.over(pivots, biases, step * batch..(step + 1) * batch);
         let (left, fresh) = (1.0 - step as f32 / steps as f32, SMOOTHING.max(1.0 / (step + 1) as f32));
+        // A turn wins back some of the load that a bias has shed, so the last steps have none.
+        let turning = ((left - SETTLING_SHARE) / (1.0 - SETTLING_SHARE)).max(0.0);
         count.mean += fresh * (sums.crossings.iter().sum::<f32>() / (2 * batch) as f32 - count.mean);
-        let shares = sums.shares(goal, batch as f64 / rows as f64 * total);
+        let shares = sums.shares(goal, batch as f64 / rows as f64 * total, &count.prices);
         for (at, (part, pivot)) in parts.iter_mut().zip(pivots.chunks_exact_mut(dim)).enumerate() {
             let (price, blocks) = (&mut count.prices[at], at * dim.div_ceil(LANES)..);
             part.follow_faces(sums.flows[at], flat(&sums.movers[blocks.clone()]), fresh);
-            let wanted = goal.targets[at] / total * f64::from(1.0 + LOAD_PER_PRICE * *price);
+            let wanted = goal.targets[at] / total;
             biases[at] += part.shift((shares[at] - wanted) as f32 * batch as f32, left);
-            biases[at] += part.turn(pivot, flat(&sums.pivots[blocks]), sums.biases[at], left);
+            biases[at] += part.turn(pivot, flat(&sums.pivots[blocks]), sums.biases[at], turning);
             let error = sums.biases[at] / (part.flow * count.mean).max(f32::MIN_POSITIVE);
             *price = (*price - PRICE_GAIN * finite(error, 2.0 * PRICE_MAX)).clamp(-PRICE_MAX, PRICE_MAX);
         }
@@ -79,7 +86,13 @@ pub fn refine(cloud: &Cloud, goal: &Goal, pivots: &mut Vec<f32>, biases: &mut [f
     for (at, (bias, part)) in biases.iter_mut().zip(&parts).enumerate() {
         *bias += dot(&exact[at * dim..][..dim], &part.hinge) - dot(&pivots[at * dim..][..dim], &part.hinge);
     }
-    count.over(pivots, biases, 0..rows).shares(goal, total).iter().map(|share| share * total).collect()
+    let sums = count.over(pivots, biases, 0..rows);
+    let crossed = sums.crossings.iter().map(|count| f64::from(count + 1.0));
+    let all: f64 = crossed.clone().sum();
+    Refined {
+        loads: sums.shares(goal, total, &vec![0.0; parts.len()]).iter().map(|share| share * total).collect(),
+        crossing_shares: crossed.map(|count| count / all).collect(),
+    }
 }
 
 /// The value within `±most`, or zero if it is not a number.
@@ -144,8 +157,8 @@ impl Part {
 struct Count<'a> {
     cloud: &'a Cloud<'a>,
     goal: &'a Goal<'a>,
-    /// For each row, the depth beyond which a face no longer counts.
-    widths: Vec<f32>,
+    /// The depth beyond which a face no longer counts.
+    width: f32,
     mean_load: f64,
     /// What a row of mean load pays for lying in each part, as a share of `mean`.
     prices: Vec<f32>,
@@ -163,6 +176,7 @@ impl Count<'_> {
 
 /// What a batch of rows adds up to, for each part. Each part's vectors fill whole blocks.
 struct Sums {
+    rows: usize,
     /// The derivatives of the count by the pivot, and by the bias.
     pivots: Vec<Floats>,
     biases: Vec<f32>,
@@ -178,19 +192,28 @@ struct Sums {
 
 impl Sums {
     /// Each part's share of the rows' whole `load`, by its work or by its memory, whichever is more.
-    fn shares(&self, goal: &Goal, load: f64) -> Vec<f64> {
+    /// Its price excuses a little of its work, and none of its memory.
+    fn shares(&self, goal: &Goal, load: f64, prices: &[f32]) -> Vec<f64> {
         let sum = |values: &[f64]| values.iter().sum::<f64>().max(f64::MIN_POSITIVE);
         let crossings = Vec::from_iter(self.crossings.iter().map(|&count| f64::from(count)));
         let (loads, crossed) = (sum(&self.loads), sum(&crossings));
+        let cost = CROSSING_COST * crossed / (2 * self.rows) as f64;
         // A handful of crossings says nothing of where the rest are.
-        let weight = goal.crossing_share * crossed / (crossed + crossings.len() as f64);
-        let share = |at: usize| {
+        let weight = goal.crossing_share * cost / (1.0 + cost) * crossed / (crossed + crossings.len() as f64);
+        let work = |at: usize| {
             let work = (1.0 - weight) * self.loads[at] / loads + weight * crossings[at] / crossed;
-            work.max(self.footprints[at] / load)
+            work / f64::from(1.0 + LOAD_PER_PRICE * prices[at])
         };
-        let shares = Vec::from_iter((0..crossings.len()).map(share));
-        let total = sum(&shares);
-        shares.iter().map(|share| share / total).collect()
+        let mut shares = Vec::from_iter((0..crossings.len()).map(work));
+        // Scaling the shares to a sum of 1 takes the full parts back under their footprints, by less in each round.
+        for _ in 0..FILLING_ROUNDS {
+            for (share, footprint) in shares.iter_mut().zip(&self.footprints) {
+                *share = share.max(footprint / load);
+            }
+            let total = sum(&shares);
+            shares.iter_mut().for_each(|share| *share /= total);
+        }
+        shares
     }
 }
 
@@ -240,6 +263,7 @@ impl Faces {
     fn sums<S: Simd>(&self, simd: S, count: &Count, rows: Range<usize>) -> Sums {
         let (dim, blocks, parts) = (self.columns.dim, self.biases.len(), self.columns.len);
         let mut sums = Sums {
+            rows: rows.len(),
             pivots: vec![Floats::default(); self.pivots.len()],
             biases: vec![0.0; parts],
             loads: vec![0.0; parts],
@@ -251,7 +275,7 @@ impl Faces {
         let (mut scores, mut near) = (vec![Floats::default(); ROWS * blocks], Vec::new());
         let mut vector = vec![Floats::default(); self.width];
         for first in rows.clone().step_by(ROWS) {
-            let group: [usize; ROWS] = std::array::from_fn(|at| (first + at) % count.widths.len());
+            let group: [usize; ROWS] = std::array::from_fn(|at| (first + at) % count.cloud.loads.len());
             let vectors = group.map(|row| &count.cloud.local[row * dim..][..dim]);
             let largest = self.score(simd, vectors, &mut scores);
             for member in 0..ROWS.min(rows.end - first) {
@@ -261,7 +285,7 @@ impl Faces {
                 for (at, &closeness) in self.closeness[own * blocks..][..blocks].iter().enumerate() {
                     let depths =
                         simd.mul(simd.sub(simd.splat(best), scores[member * blocks + at]), closeness);
-                    for lane in set_bits(simd.above(simd.splat(count.widths[row]), depths)) {
+                    for lane in set_bits(simd.above(simd.splat(count.width), depths)) {
                         let other = at * LANES + lane;
                         if other != own && other < parts {
                             near.push(Near { other, depth: depths.0[lane], closeness: closeness.0[lane] });
@@ -307,7 +331,8 @@ impl Faces {
         near: &[Near],
         sums: &mut Sums,
     ) {
-        let sharpness = 1.0 / count.widths[row];
+        let sharpness = 1.0 / count.width;
+        let load = (count.cloud.loads[row] / count.mean_load) as f32;
         let nearest = near.iter().min_by(|a, b| a.depth.total_cmp(&b.depth)).map(|near| near.other);
         for &Near { other, depth, closeness } in near {
             let (t, steepness) = (depth * sharpness, sharpness * closeness);
@@ -316,11 +341,7 @@ impl Faces {
             let mut push = 8.0 * t * cube * steepness;
             // Only the nearest face can move the row to another part.
             if nearest == Some(other) {
-                let flow = KERNEL_HEIGHT
-                    * cube
-                    * fall
-                    * steepness
-                    * (count.cloud.loads[row] / count.mean_load) as f32;
+                let flow = KERNEL_HEIGHT * cube * fall * steepness * load;
                 push -= flow * count.mean * (count.prices[own] - count.prices[other]);
                 for part in [own, other] {
                     sums.flows[part] += flow;

@@ -48,7 +48,9 @@ pub struct Outlook {
 #[derive(Clone, Default)]
 struct Load {
     points: f64,
-    /// The sampled points that stand for them.
+    /// Those among them whose crossings the descent counted.
+    counted_points: f64,
+    /// The sampled points that stand for them all.
     sample: f64,
     /// The most of them that are copies of one vector, which no cut can part.
     copies: f64,
@@ -86,9 +88,11 @@ pub fn forecast(spec: &JobSpec, density: &DensityModel, draft: &Draft, cancelled
         (load.points, load.sample) = (load.points + sampled.points, load.sample + sampled.rows);
         load.copies = load.copies.max(sampled.points / sampled.searches);
         load.home_seconds += draft.seconds[row];
+        let factor = draft.later_factors[row];
+        load.counted_points += factor.map_or(0.0, |_| sampled.points);
         load.remote = load.remote
             + RemoteWork::guess(sampled.candidates, draft.remote_queries[row] + STRAY_REMOTE_QUERIES)
-                * sampled.points;
+                * (sampled.points * factor.map_or(1.0, f64::from));
     }
     let members = grouped(loads.len(), cells.iter().map(|&cell| plan.region_of(cell)).zip(0usize..));
     let scale = |rows: &Vec<usize>| median(rows.iter().map(|&row| density.sample[row].radius)).unwrap_or(0.0);
@@ -315,8 +319,9 @@ fn share_out(loads: &mut [Load], probes: &[Counted], points: f64) -> RemoteWork 
     scale_to_total(loads);
     let by_region = grouped(loads.len(), probes.iter().map(|probe| (probe.home, probe.remote)));
     for (load, own) in loads.iter_mut().zip(by_region) {
-        let pooled = own.iter().copied().sum::<RemoteWork>() * load.points + load.remote * PRIOR_PROBES;
-        load.remote = pooled * (1.0 / (own.len() as f64 + PRIOR_PROBES));
+        let prior = PRIOR_PROBES + COUNTED_PRIOR_PROBES * load.counted_points / load.points.max(1.0);
+        let pooled = own.iter().copied().sum::<RemoteWork>() * load.points + load.remote * prior;
+        load.remote = pooled * (1.0 / (own.len() as f64 + prior));
     }
     scale_to_total(loads);
     total
@@ -325,16 +330,18 @@ fn share_out(loads: &mut [Load], probes: &[Counted], points: f64) -> RemoteWork 
 /// Gives each region the mean pairs of its probes.
 fn count_pairs(loads: &mut [Load], probes: &[Counted]) {
     let by_region = grouped(loads.len(), probes.iter().map(|probe| (probe.home, probe)));
-    let pooled = |pairs: &dyn Fn(&Counted) -> f64| {
+    let pooled = |ignored: usize, pairs: &dyn Fn(&Counted) -> f64| {
         let prior = PAIRS_PRIOR_PROBES * probes.iter().map(pairs).sum::<f64>() / probes.len().max(1) as f64;
         let mean = |own: &Vec<&Counted>| {
-            (own.iter().copied().map(pairs).sum::<f64>() + prior) / (own.len() as f64 + PAIRS_PRIOR_PROBES)
+            let own = without_largest(own.iter().copied().map(pairs), ignored);
+            (own.iter().sum::<f64>() + prior) / (own.len() as f64 + PAIRS_PRIOR_PROBES)
         };
         Vec::from_iter(by_region.iter().map(mean))
     };
-    let [sketch, direct] = [0, 1].map(|exchange| pooled(&|probe| probe.pairs_abroad[exchange]));
-    let (tied, most) =
-        (pooled(&|probe| probe.tied_pairs), probes.iter().map(|probe| probe.tied_pairs).fold(0.0, f64::max));
+    let [sketch, direct] = [0, 1].map(|exchange| pooled(0, &|probe| probe.pairs_abroad[exchange]));
+    // One probe beside a dense group has hundreds of tied pairs, and would speak for a tenth of a large job's region.
+    let tied = pooled(TIED_PROBES_IGNORED, &|probe| probe.tied_pairs);
+    let most = probes.iter().map(|probe| probe.tied_pairs).fold(0.0, f64::max);
     for (at, load) in loads.iter_mut().enumerate() {
         (load.pairs_abroad, load.tied_pairs) = ([sketch[at], direct[at]], [tied[at], most]);
     }
@@ -356,11 +363,18 @@ fn count_rough_pairs(loads: &mut [Load], probes: &[Counted], k: f64) {
     }
 }
 
+/// These values in ascending order, less so many of the last.
+fn without_largest(values: impl Iterator<Item = f64>, count: usize) -> Vec<f64> {
+    let mut values = Vec::from_iter(values);
+    values.sort_unstable_by(f64::total_cmp);
+    values.truncate(values.len().saturating_sub(count));
+    values
+}
+
 /// The [`Counted::reverse_pairs`] of a point in the worst of a region's segments, which may hold all its points that have any.
 fn reverse_pairs(probes: &[&Counted], k: usize, segments: u32) -> f64 {
-    let mut pairs = Vec::from_iter(probes.iter().map(|probe| probe.reverse_pairs(k, segments)));
-    pairs.sort_unstable_by(f64::total_cmp);
-    pairs.truncate(pairs.len().saturating_sub(TIED_PROBES_IGNORED));
+    let pairs =
+        without_largest(probes.iter().map(|probe| probe.reverse_pairs(k, segments)), TIED_PROBES_IGNORED);
     let mean = pairs.iter().sum::<f64>() / probes.len().max(1) as f64;
     pairs.last().map_or(0.0, |most| most.min(mean * f64::from(segments)))
 }
@@ -377,4 +391,21 @@ fn packed_bytes(spec: &JobSpec, density: &DensityModel, regions: &[Vec<usize>], 
     };
     let bytes: Vec<f64> = regions.par_iter().map(pack).collect();
     bytes.iter().sum::<f64>() / density.points().max(1.0)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn one_probe_among_ties_does_not_speak_for_its_region_but_several_do() {
+        let tied_pairs = |tied_probes: usize| {
+            let (mut loads, mut probes) = (vec![Load::default(); 400], vec![Counted::default(); 4000]);
+            (0..).zip(&mut probes).for_each(|(at, probe)| probe.home = at / 10);
+            probes[..tied_probes].iter_mut().for_each(|probe| probe.tied_pairs = 700.0);
+            count_pairs(&mut loads, &probes);
+            loads[0].tied_pairs[0]
+        };
+        assert!(tied_pairs(1) < 1.0 && tied_pairs(5) > 50.0);
+    }
 }

@@ -1,9 +1,9 @@
 //! The planner's rule.
 //!
 //! Of the plans that fit memory, disk and the deadline, take the fastest whose forecast stays under the limit on
-//! replication through the loss of its largest host. If none does, keep room for a small loss only; failing that, take
-//! the one that copies least; and warn. If none fits memory and disk, refuse. Regions that are larger than memory get
-//! segments, so memory seldom decides.
+//! replication through the loss of its largest host, or of 2% of its hosts. If none does, keep room for a small loss
+//! only; failing that, take the one that copies least; and warn. If none fits memory and disk, refuse.
+//! Regions that are larger than memory get segments, so memory seldom decides.
 //!
 //! Every node waits for each draft, so the search starts at the count that the data's shape suggests: several regions
 //! for each worker on clustered data, and one on connected data. It goes on only if that draft breaks a limit.
@@ -260,6 +260,11 @@ impl Planner<'_> {
             region_points: (mean / FILL).clamp(FILL * easy, FILL * full),
             taper_for: is_tapered.then_some(spec.workers),
             small_pieces: is_tapered,
+            crossing_work_share: match spec.workers {
+                ..=1 => CROSSING_WORK_SHARE_MIN,
+                _ => f64::from(host_workers(spec)).recip().max(CROSSING_WORK_SHARE_MIN),
+            },
+            diagram_parts_max: diagram_parts_max(spec, mean),
             cores: spec.workers * spec.worker_threads.max(1),
         }
     }
@@ -336,12 +341,13 @@ impl Planner<'_> {
 }
 
 /// By how much a forecast's replication must fall, to keep to the disks, and to its limit with room for its own error
-/// and for a lost host.
+/// and for lost hosts.
 fn excess(spec: &JobSpec, outlook: &Outlook, lost_share_max: f64) -> f64 {
     let Forecast { layout, replication, disk_bytes, .. } = outlook.forecast;
     let lost = lost_share(spec, layout.regions).min(lost_share_max);
-    let room = repeated_share(lost) * replication
-        + lost.min(SMALL_LOSS_SHARE) * LOST_INDEX_COPIES
+    let for_one_host = repeated_share(lost) * replication + lost.min(SMALL_LOSS_SHARE) * LOST_INDEX_COPIES;
+    let room = for_one_host
+        + further_lost_share(spec.host_count()) * REBUILT_REGION_COPIES
         + libm::hypot(outlook.replication_error, BORDER_BYTES_ERROR * outlook.boundary_replication);
     let overflow = (disk_bytes as f64 - disk(spec, spec.workers)) / spec.input_bytes().max(1) as f64;
     (replication + room - spec.max_replication.unwrap_or(f64::INFINITY)).max(overflow)
@@ -356,8 +362,14 @@ fn lost_share(spec: &JobSpec, regions: u32) -> f64 {
     }
 }
 
-/// The share of the bytes that such a loss repeats. The lost regions send and receive theirs again, which counts once,
-/// and they may have had more than their share.
+/// The share of the regions that a large cluster must be able to lose beyond its largest host's.
+fn further_lost_share(hosts: u32) -> f64 {
+    let hosts = f64::from(hosts.max(1));
+    ((LOST_HOSTS_SHARE * hosts).round() - 1.0).max(0.0) / hosts
+}
+
+/// The share of the bytes that the loss of this share of the regions repeats.
+/// The lost regions send and receive theirs again, which counts once, and they may have had more than their share.
 fn repeated_share(lost: f64) -> f64 {
     (lost + lost.min(SMALL_LOSS_SHARE)).min(1.0)
 }
@@ -459,4 +471,15 @@ fn verdict(spec: &JobSpec, outlook: &Outlook, alternatives: &[Forecast]) -> Resu
         problems.push(format!("no plan meets the deadline; this one should take {:.0} s", chosen.seconds));
     }
     Ok((!problems.is_empty()).then(|| problems.join("; and ") + ending))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::further_lost_share;
+
+    #[test]
+    fn only_a_large_cluster_keeps_room_for_more_than_one_host() {
+        let lost = |hosts| 1 + (further_lost_share(hosts) * f64::from(hosts)).round() as u32;
+        assert_eq!([1, 4, 30, 74, 100, 399, 1000].map(lost), [1, 1, 1, 1, 2, 8, 20]);
+    }
 }
