@@ -7,6 +7,8 @@
 mod account;
 #[path = "../tests/simulation/faults.rs"]
 mod faults;
+#[path = "../tests/simulation/light.rs"]
+mod light;
 #[path = "../tests/simulation/machines.rs"]
 mod machines;
 #[path = "../tests/simulation/model.rs"]
@@ -58,6 +60,9 @@ struct Options {
     /// a factor on the exchange's bytes from its first pass on, and on their forecast
     #[argh(option, default = "1.0", from_str_fn(parse_factor))]
     bytes: f64,
+    /// give the plan the job's real bytes, in place of its recorded forecast
+    #[argh(switch)]
+    true_forecast: bool,
     /// draws the random moments and machines, and where shards lie
     #[argh(option, default = "0")]
     seed: u64,
@@ -104,8 +109,9 @@ fn main() -> ExitCode {
 fn replay(options: Options) -> Result<(), String> {
     let path = &options.report;
     let report = read_report(path).map_err(|error| format!("{}: {error}", path.display()))?;
-    let Options { machines, match_time, bytes, seed, .. } = options;
-    let model = Model::recorded(Record::new(&report, Scaling { machines, match_time, bytes })?);
+    let Options { machines, match_time, bytes, true_forecast: has_true_forecast, seed, .. } = options;
+    let model =
+        Model::recorded(Record::new(&report, Scaling { machines, match_time, bytes, has_true_forecast })?);
     if let Some(region) =
         options.lose.iter().filter_map(|loss| loss.region).find(|region| *region >= model.regions)
     {

@@ -13,6 +13,7 @@ use crate::policy::{
     MIRRORS, SOURCES_MAX, SPARE_FILE_SHARE_EARLY, SPARE_FILE_SHARE_LATE, SPARE_SHARE_MAX, SPARE_SLACK,
 };
 use crate::protocol::{Assignment, AttemptId, NodeId, Shard, Source};
+use crate::scouts::leads;
 
 /// All that the worker needs to know for an attempt that starts now.
 pub fn assign(
@@ -30,6 +31,9 @@ pub fn assign(
     for &input in &stage.inputs {
         let mut sources = Vec::new();
         for (id, file) in job.lineage.input_files(need.task, input) {
+            if matches!(input, Input::Leads(_)) && leads(job, need) != Some(id) {
+                continue;
+            }
             let holders = best_holders(job, file, node);
             holders.iter().for_each(|node| is_named[*node as usize] = true);
             if id.kind == Kind::Shard {

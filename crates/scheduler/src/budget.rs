@@ -10,8 +10,8 @@ use kestrel_task::{Class, Kind, TaskId};
 use crate::job::Job;
 use crate::needs::Need;
 use crate::policy::{
-    COPIED_SHARE_MAX, FORECAST_MARGIN_MIN, OVERRUN_REPLICATION_MAX, RESERVE_REPLICATION,
-    RESERVED_COPIES_PER_REGION, UNWRITTEN_MARGIN, UNWRITTEN_MARGIN_LATE, WARNED_BYTES_MIN,
+    COPIED_SHARE_MAX, FORECAST_MARGIN_MIN, LOST_HOSTS_SHARE, OVERRUN_REPLICATION_MAX, REBUILD_COPIES,
+    RESERVE_REPLICATION, RESERVED_COPIES_PER_REGION, UNWRITTEN_MARGINS, WARNED_BYTES_MIN,
 };
 use crate::protocol::NodeId;
 use crate::regions::state_inputs;
@@ -29,6 +29,8 @@ pub struct Budget {
     loss: f64,
     /// That, and the copies that shorten its recovery.
     reserve: f64,
+    /// What it would cost to rebuild the regions of all the hosts whose loss is planned for.
+    planned_losses: f64,
     /// The part of `expected` that is each task's first run.
     ordinary: f64,
     /// Once the job must end above its limit whatever it does: the most that it may spend beyond that part.
@@ -65,9 +67,10 @@ impl Budget {
             certain += written.max(read) + copied;
             self.expected += (written + rewritten).max(read + reread) + copied;
         }
-        let is_counted = job.metrics.revision().is_some()
-            || job.graph.producer(Kind::FIRST_PASS).is_some() && job.lineage.is_complete(Kind::FIRST_PASS);
-        let margin = if is_counted { UNWRITTEN_MARGIN_LATE } else { UNWRITTEN_MARGIN };
+        let is_sent =
+            job.graph.producer(Kind::FIRST_PASS).is_some() && job.lineage.is_complete(Kind::FIRST_PASS);
+        let is_counted = job.metrics.revision().is_some() || is_sent;
+        let margin = UNWRITTEN_MARGINS[usize::from(is_counted) + usize::from(is_sent)];
         self.margin = (margin * unwritten.values().sum::<f64>()).max(FORECAST_MARGIN_MIN * ordinary);
 
         let input_bytes = spec.input_bytes() as f64;
@@ -79,6 +82,7 @@ impl Budget {
         let [least, most] = RESERVED_COPIES_PER_REGION
             .map(|copies| self.loss + lost_share.min(COPIED_SHARE_MAX) * copies * input_bytes);
         self.reserve = (RESERVE_REPLICATION * input_bytes).clamp(least, most);
+        self.planned_losses = LOST_HOSTS_SHARE * REBUILD_COPIES * input_bytes;
         // Fixed regions let the plan pass the limit. Optional bytes must still fit under it, unless the job is so small
         // that it is mostly headers, or has queries, whose bytes are not forecast.
         let applies = spec.regions.is_none() || input_bytes > WARNED_BYTES_MIN && spec.queries.is_none();
@@ -114,6 +118,19 @@ impl Budget {
             Some(_) => self.unspent(),
             None => self.unspent() - if is_recovering { self.loss } else { self.reserve },
         }
+    }
+
+    /// The bytes that can be added without taking any from the losses that are planned for. Those and the forecast's
+    /// error seldom come in full together, so this leaves only the least margin.
+    pub fn room_beside_losses(&self) -> f64 {
+        let room = self.slack() - self.planned_losses - FORECAST_MARGIN_MIN * self.ordinary;
+        if self.is_limit_out_of_reach() { f64::INFINITY } else { room }
+    }
+
+    /// Whether rebuilding one region on many scouts costs less than the projection can tell.
+    pub fn is_rebuild_negligible(&self, job: &Job) -> bool {
+        let region_bytes = job.setup.spec.input_bytes() as f64 / f64::from(job.graph.regions());
+        REBUILD_COPIES * region_bytes <= FORECAST_MARGIN_MIN * self.ordinary
     }
 
     /// The bytes that it may cost to do without a slow or stuck node in the cheapest way, which is what the reserve is
@@ -211,7 +228,7 @@ fn unwritten_bytes(job: &Job) -> BTreeMap<Kind, f64> {
 /// By kind, the bytes that will be written and read a second time: by redos, by duplicate attempts in flight, and
 /// by lost attempts, which the report charges in full.
 fn repeated_bytes(job: &Job, unwritten: &BTreeMap<Kind, f64>) -> BTreeMap<Kind, [f64; 2]> {
-    let redos = job.needs.all().iter().filter(|need| need.is_redo).copied();
+    let redos = job.needs.all().iter().filter(|need| need.is_redo && !need.has_leads).copied();
     let duplicates = job.attempts.running().filter(|each| each.is_speculative || each.cancelled.is_some());
     let lost = job.attempts.lost().map(|(attempt, _)| Need::first_run(&job.graph, attempt.need.task));
     // Which tasks an earlier coordinator's attempts were at is unknown, so they stand as one that is past the end.

@@ -11,7 +11,9 @@ use crate::protocol::NodeId;
 pub fn find(job: &Job) -> Vec<(FileId, NodeId)> {
     let is_filling = filling_disks(job);
     let (mut retired, mut doomed) = (Vec::new(), Vec::new());
-    for kind in job.graph.kinds().filter(|kind| !kind.is_durable()).rev() {
+    // Light copies and leads are few, and those that scouts hold shorten the recovery of their region.
+    let is_optional = |kind| job.graph.optional_stages().iter().any(|spec| spec.outputs.contains(&kind));
+    for kind in job.graph.kinds().filter(|kind| !kind.is_durable() && !is_optional(*kind)).rev() {
         let is_used_up = !job.graph.readers(kind).any(|spec| job.needs.has_stage(spec.stage));
         let mut made_from_it = job.graph.readers(kind).flat_map(|spec| &spec.outputs);
         let is_retired = is_used_up && made_from_it.all(|made| made.is_durable() || retired.contains(made));

@@ -12,7 +12,8 @@ use crate::needs::Needs;
 use crate::nodes::Nodes;
 use crate::policy::{
     ABSENCE_PATIENCE_SECONDS, HOPELESS_LATENESS, HUNG_LATENESS, HUNG_SECONDS, SHARD_COPIES_IN_MEMORY,
-    UNSEEN_BYTES_PER_NEIGHBOUR, UNSEEN_PART_STATE_SHARE, UNSEEN_STATE_SHARE,
+    UNSEEN_BYTES_PER_NEIGHBOUR, UNSEEN_LEADS_SHARE, UNSEEN_LIGHT_COPY_SHARE, UNSEEN_PART_STATE_SHARE,
+    UNSEEN_STATE_SHARE,
 };
 use crate::protocol::{self, NodeId};
 use crate::stragglers::Stragglers;
@@ -183,6 +184,14 @@ impl Job {
         } else {
             UNSEEN_STATE_SHARE * input_bytes
         };
+        if self.graph.optional_stages().contains(spec) {
+            let all = match id.kind {
+                Kind::LightCopy => UNSEEN_LIGHT_COPY_SHARE * input_bytes,
+                _ => UNSEEN_LEADS_SHARE * unseen_bytes,
+            };
+            let unseen = all / f64::from(self.graph.tasks(spec.stage));
+            return self.metrics.mean_bytes(spec.stage, id.kind).unwrap_or(unseen);
+        }
         match self.lineage.count(spec.stage) {
             _ if self.lineage.has_run(spec.stage, id.index) == Some(true) => 0.0,
             (0, all) => unseen_bytes / all as f64,

@@ -20,7 +20,7 @@
 //! | | |
 //! |---|---|
 //! | `budget` | Where replication will end, and what optional copies may add. |
-//! | `regions`, `stealing` | Each region's owner and helpers, and the copies of state that they need. |
+//! | `regions`, `stealing`, `scouts`, `replicas` | Each region's owner and helpers, what they run, and the copies of state that they need. |
 //! | `placement`, `assignment` | Which node runs which task next, and what it is told. |
 //! | `cores` | Which nodes borrow the cores of their host's idle nodes. |
 //! | `redundancy`, `durability`, `garbage` | Where copies go; those that are lacking, and the commit; and which files are deleted. |
@@ -49,7 +49,9 @@ mod progress;
 pub mod protocol;
 mod redundancy;
 mod regions;
+mod replicas;
 mod schedule;
+mod scouts;
 mod stealing;
 mod stragglers;
 mod times;

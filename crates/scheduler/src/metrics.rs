@@ -193,7 +193,9 @@ pub struct Metrics {
     /// What each task's first success moved.
     first_kinds: BTreeMap<Kind, Traffic>,
     first_successes: BTreeMap<TaskId, Cost>,
-    /// How many of those each stage has.
+    /// For the parts that have had none, the shuffle that their scouts have read.
+    scouted: BTreeMap<TaskId, Vec<Read>>,
+    /// How many first successes each stage has.
     success_counts: BTreeMap<Stage, usize>,
     /// The result files that are in `rows`, `digest` and `result_bytes`.
     counted: HashSet<(Kind, u32)>,
@@ -221,6 +223,7 @@ impl Metrics {
             earlier_runs: BTreeMap::new(),
             first_kinds: BTreeMap::new(),
             first_successes: BTreeMap::new(),
+            scouted: BTreeMap::new(),
             success_counts: BTreeMap::new(),
             counted: HashSet::new(),
             duplicate_groups: Vec::new(),
@@ -267,13 +270,26 @@ impl Metrics {
         });
         if let Ok(output) = &receipt.outcome {
             self.add_output(task, output, &written);
-            if !self.first_successes.contains_key(&task) {
-                add_traffic(&mut self.first_kinds, &written, &receipt.read);
-                *self.success_counts.entry(task.stage).or_default() += 1;
+            // To scout for a task that has succeeded before is to redo it.
+            if ![task, task.served()].iter().any(|task| self.first_successes.contains_key(task)) {
+                let cost = Cost { written, read: receipt.read.clone(), copies: output.copies, cpu_seconds };
+                self.add_first_success(task, cost);
             }
-            let cost = || Cost { written, read: receipt.read.clone(), copies: output.copies, cpu_seconds };
-            self.first_successes.entry(task).or_insert_with(cost);
         }
+    }
+
+    fn add_first_success(&mut self, task: TaskId, mut cost: Cost) {
+        let is_exchanged = |read: &Read| read.kind.class() == Class::Exchange;
+        // A part's shuffle is first read by its scout, if it had one, and would be read again by any second attempt.
+        let scouted = self.scouted.remove(&task);
+        cost.read.retain(|read| scouted.is_none() || !is_exchanged(read));
+        add_traffic(&mut self.first_kinds, &cost.written, &cost.read);
+        cost.read.extend(scouted.into_iter().flatten());
+        if task != task.served() {
+            self.scouted.insert(task.served(), cost.read.iter().copied().filter(is_exchanged).collect());
+        }
+        *self.success_counts.entry(task.stage).or_default() += 1;
+        self.first_successes.insert(task, cost);
     }
 
     fn add_output(&mut self, task: TaskId, output: &TaskOutput, written: &[(Kind, u64)]) {
@@ -389,6 +405,12 @@ impl Metrics {
         Some([written, cost.read.iter().filter(|read| read.kind == kind).map(|read| read.bytes).sum()])
     }
 
+    /// The mean size of the files of `kind` that its stage's first successes wrote, if it has had any.
+    pub(crate) fn mean_bytes(&self, stage: Stage, kind: Kind) -> Option<f64> {
+        let count = Some(self.successes(stage)).filter(|count| *count > 0)?;
+        Some(self.first_traffic(kind).written_bytes as f64 / count as f64)
+    }
+
     /// How many of the stage's tasks have had a success.
     pub(crate) fn successes(&self, stage: Stage) -> usize {
         self.success_counts.get(&stage).copied().unwrap_or(0)
@@ -479,7 +501,9 @@ impl Metrics {
     fn traffic(&self) -> (BTreeMap<Kind, Traffic>, u64) {
         let (mut kinds, mut copies) = (self.kinds.clone(), self.copies);
         let lost = self.timeline.iter().filter(|span| span.ending == Ending::Lost);
-        for cost in lost.filter_map(|span| self.first_successes.get(&span.task)) {
+        let price =
+            |task: TaskId| self.first_successes.get(&task).or(self.first_successes.get(&task.served()));
+        for cost in lost.filter_map(|span| price(span.task)) {
             add_traffic(&mut kinds, &cost.written, &cost.read);
             copies += cost.copies;
         }

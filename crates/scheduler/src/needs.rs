@@ -23,6 +23,8 @@ pub struct Need {
     pub is_redo: bool,
     /// It is a redo that can read what its first run found, and so skips most of the work.
     pub is_shortened: bool,
+    /// A scout has done most of its work, and the leads can be read.
+    pub has_leads: bool,
     /// Whether all its inputs can be read now.
     pub is_ready: bool,
     /// One bit for each of the stage's outputs.
@@ -33,7 +35,25 @@ impl Need {
     /// A task that has never run.
     pub fn first_run(graph: &Graph, task: TaskId) -> Need {
         let region = graph.region(task);
-        Need { task, region, is_redo: false, is_shortened: false, is_ready: true, wanted: u32::MAX }
+        Need {
+            task,
+            region,
+            is_redo: false,
+            is_shortened: false,
+            has_leads: false,
+            is_ready: true,
+            wanted: u32::MAX,
+        }
+    }
+
+    /// The same task, once a scout has run.
+    pub fn with_leads(&self) -> Need {
+        Need { has_leads: true, ..*self }
+    }
+
+    /// An optional task that serves this one.
+    pub fn optional(&self, task: TaskId) -> Need {
+        Need { task, has_leads: false, wanted: u32::MAX, ..*self }
     }
 
     /// The outputs that it must write.
@@ -160,7 +180,7 @@ impl Lineage {
         let per_region = spec.is_regional().then(|| self.graph().tasks_per_region(stage));
         let need = |index, is_redo, wanted| {
             let (task, region) = (TaskId { stage, index }, per_region.map(|tasks| index / tasks));
-            Need { task, region, is_redo, is_shortened: false, is_ready: true, wanted }
+            Need { task, region, is_redo, is_shortened: false, has_leads: false, is_ready: true, wanted }
         };
         let ((ran, all), is_missed) =
             (self.count(stage), |kind: &Kind| lost[*kind as usize].iter().any(|loss| loss.is_missed));
@@ -195,7 +215,13 @@ impl Lineage {
                 }
                 false
             }
-            Input::Leads(_) => false,
+            Input::Leads(kind) => {
+                for need in needs.iter_mut().flatten() {
+                    need.has_leads |= self.file(FileId { kind, index: need.task.index }).is_some()
+                        && lost.binary_search_by_key(&need.task.index, |loss| loss.index).is_err();
+                }
+                false
+            }
             Input::Own(kind) | Input::Region(kind) | Input::Parts(kind) => {
                 let graph = self.graph();
                 if let Some(producer) = graph.producer(kind).filter(|_| !self.is_complete(kind)) {

@@ -19,7 +19,8 @@ use crate::policy::{
     RELIEF_SHARE_MIN, SHARD_PATIENCE_SECONDS, SLOTS, WORTH_MOVING_SECONDS,
 };
 use crate::protocol::NodeId;
-use crate::regions::{Regions, needs_of, state_inputs};
+use crate::regions::{Regions, Team, needs_of, parts_of, state_inputs};
+use crate::scouts::{has_scouts, lightening};
 
 /// A decision to begin an attempt.
 pub struct Start {
@@ -44,7 +45,7 @@ impl Placement {
         // For each task that is running: how many attempts it has, and whether all are late.
         let mut running: HashMap<TaskId, (usize, bool)> = HashMap::new();
         for attempt in job.attempts.wanted().filter(|attempt| !step.is_hopeless(attempt)) {
-            let (count, is_late) = running.entry(attempt.need.task).or_insert((0, true));
+            let (count, is_late) = running.entry(attempt.need.task.served()).or_insert((0, true));
             (*count, *is_late) = (*count + 1, *is_late && attempt.is_late());
         }
         let ready = || job.needs.all().iter().filter(|need| need.is_ready);
@@ -194,7 +195,7 @@ impl Step<'_> {
             return false;
         }
         if self.has_team(need) {
-            return !self.regions.can_run(job, need, attempt.node);
+            return self.regions.task_for(job, need, attempt.node).is_none();
         }
         // The limit must have room for every node that may be thought slow to have a region read again.
         let share = job.nodes.slow_count_max() as f64 / f64::from(job.graph.regions().max(1));
@@ -226,22 +227,29 @@ impl Step<'_> {
             && self.fits(need, node)
     }
 
-    /// Gives one stage's tasks to their regions' teams. A node begins with the regions that have no helpers.
+    /// Gives one stage's tasks to their regions' teams. A node begins with the regions that have no helpers, and goes
+    /// on to those whose members have most left to do.
     fn place_with_teams(&mut self, tasks: &mut [&Need]) {
         let (job, regions) = (self.job, self.regions);
         let team_of = |need: &Need| &regions.teams[need.region.expect("it has a team") as usize];
         let mut groups = Vec::from_iter(tasks.chunk_by_mut(|a, b| a.region == b.region));
-        groups.sort_by_key(|tasks| team_of(tasks[0]).helpers.len());
+        groups.sort_by_cached_key(|tasks| {
+            let (team, region) = (team_of(tasks[0]), tasks[0].region.expect("it has a team"));
+            let seconds = || parts_of(job, region).map(|part| job.times.seconds(part)).sum::<f64>();
+            (!team.helpers.is_empty()).then(|| Reverse((seconds() / team.members().count() as f64).to_bits()))
+        });
         for tasks in groups {
             let team = team_of(tasks[0]);
             if team.members().all(|node| self.attempts(node) >= SLOTS) {
                 continue;
             }
-            // The longest start first, so that the short ones are left to even out the end.
-            tasks.sort_by_cached_key(|need| Reverse(job.times.seconds(need).to_bits()));
+            // The longest start first, so that the short ones are left to even out the end. But only the owner can sift.
+            tasks.sort_by_cached_key(|need| Reverse((need.has_leads, job.times.seconds(need).to_bits())));
+            self.lighten(team, tasks[0]);
             // A slow owner leaves the parts to its helpers.
-            let has_help =
-                team.helpers.iter().any(|node| job.is_fit(*node) && regions.can_run(job, tasks[0], *node));
+            let can_help =
+                |node: &NodeId| job.is_fit(*node) && regions.task_for(job, tasks[0], *node).is_some();
+            let has_help = team.helpers.iter().any(can_help);
             let is_able = |node: &NodeId| job.is_fit(*node) || !has_help && job.is_worth_waiting_for(*node);
             let members = Vec::from_iter(team.members().filter(is_able));
             // A queued part cannot be stolen, so the last few go to whichever members fall idle first.
@@ -255,14 +263,38 @@ impl Step<'_> {
             let kept_back = if is_ahead { usize::MAX } else { kept_back };
             let mut tasks = tasks.to_vec();
             for (level, &node) in (0..SLOTS).flat_map(|level| members.iter().map(move |node| (level, node))) {
-                if self.attempts(node) == level
-                    && (level == 0 || tasks.len() > kept_back && job.is_fit(node))
-                    && tasks.first().is_some_and(|need| self.takes(need, node))
-                    && let Some(at) = tasks.iter().position(|need| regions.can_run(job, need, node))
+                if self.attempts(node) != level
+                    || level > 0 && (tasks.len() <= kept_back || !job.is_fit(node))
+                    || !tasks.first().is_some_and(|need| self.takes(need, node))
                 {
-                    self.start(tasks.remove(at), node, false);
+                    continue;
+                }
+                // The owner has their leads to sift, so it leaves the longest parts to the scouts that are free.
+                let leaves_some = has_scouts(job) && team.owner == Some(node) && !tasks[0].has_leads;
+                let free = team.helpers.iter().filter(|helper| leaves_some && self.attempts(**helper) == 0);
+                let mut choices = free.count().min(tasks.len() - 1)..tasks.len();
+                if let Some((at, task)) =
+                    choices.find_map(|at| Some((at, regions.task_for(job, tasks[at], node)?)))
+                {
+                    tasks.remove(at);
+                    self.start(&task, node, false);
                 }
             }
+        }
+    }
+
+    /// Has the owner make a light copy, if its scouts wait for one. `ready` is any task of the region that can run.
+    fn lighten(&mut self, team: &Team, ready: &Need) {
+        let job = self.job;
+        if let Some(owner) =
+            team.owner.filter(|owner| !team.helpers.is_empty() && job.is_worth_waiting_for(*owner))
+            && let Some(need) = lightening(job, ready)
+            && job.lineage.holders(FileId { kind: Kind::Index, index: need.task.index }).contains(&owner)
+            && job.attempts.wanted().all(|attempt| (attempt.need.task, attempt.node) != (need.task, owner))
+            && self.starts.iter().all(|start| start.need.task != need.task)
+            && self.takes(&need, owner)
+        {
+            self.start(&need, owner, false);
         }
     }
 
@@ -399,19 +431,26 @@ impl Step<'_> {
         }
         let holders = own_holders(job, need.task, |_| true);
         let idle = job.fit_nodes().filter(|node| self.attempts(*node) == 0);
-        let able = idle.filter(|node| !self.has_team(need) || self.regions.can_run(job, need, *node));
+        let late = || job.attempts.wanted().filter(|attempt| attempt.need.task.served() == need.task);
+        // Leads are of no use to an owner that has begun the part.
+        let is_of_use =
+            |task: &Need| task.task == need.task || late().all(|each| each.need.task != need.task);
+        let task_for = |node| match self.has_team(need) {
+            true => self.regions.task_for(job, need, node).filter(is_of_use),
+            false => Some(*need),
+        };
+        let able = idle.filter_map(|node| Some((node, task_for(node)?)));
         let may_take_region = need.region.is_some() && !self.has_team(need);
         let hosted = if may_take_region { self.regions_by_host() } else { RegionsByHost::default() };
-        let rank = |node: &NodeId| {
+        let rank = |(node, _): &(NodeId, Need)| {
             let crowding = hosted.per_node(job, *node).to_bits();
             (job.shuns(need.task, *node), !holders.contains(node), crowding, job.attempts.started_on(*node))
         };
-        let Some(node) = able.min_by_key(rank) else { return };
+        let Some((node, task)) = able.min_by_key(rank) else { return };
         let leaves_state = !self.has_team(need) && remote_state(job, need, node) > 0.0;
         let state_bytes =
             if leaves_state && !holders.contains(&node) { leaving_bytes(job, need) } else { 0.0 };
         let bytes = second_attempt_bytes(job, need);
-        let late = || job.attempts.wanted().filter(|attempt| attempt.need.task == need.task);
         let is_fault = late().all(|attempt| !job.is_fit(attempt.node));
         // Otherwise the state is about to be rebuilt, which moves fewer bytes.
         let is_forced = late().all(|attempt| job.is_past_waiting_for(attempt.node))
@@ -423,7 +462,7 @@ impl Step<'_> {
         };
         if is_forced || bytes + state_bytes <= room.max(0.0) {
             self.budget.spend(bytes);
-            self.start(need, node, true);
+            self.start(&task, node, true);
         }
     }
 }

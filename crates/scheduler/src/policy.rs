@@ -49,8 +49,12 @@ pub const SCORING_STAGE_WEIGHT: f64 = 0.2;
 /// The job's overall pace counts for this many stages, beside those that have been timed, in the estimate for
 /// another stage of their kind. Simulated: one long stage otherwise inflated all the light ones.
 pub const FAMILY_DOUBT_STAGES: f64 = 2.0;
-/// A redo that can read what its first run found takes this share of the time. Measured on `match` and `home`.
-pub const SHORTENED_REDO_SHARE: f64 = 1.0 / 3.0;
+/// A redo that can read what its first run found takes this share of the time. Measured: a third for `home`, and from
+/// 0.46 to 0.72 for `match`.
+pub const SHORTENED_REDO_SHARE: f64 = 0.5;
+/// Until some have been timed, a part that has leads is taken to need this share of its time. Measured; see
+/// `journal/light-copies.md`.
+pub const SIFTING_SHARE: f64 = 0.08;
 /// An attempt that has outrun its estimate is taken to need this share of its time so far again. Chosen.
 pub const OVERRUN_SHARE: f64 = 0.25;
 /// How fast one store is taken to send a file to another, until copies have been timed. Chosen, as a
@@ -82,10 +86,9 @@ pub const LEND_SECONDS_MIN: f64 = 0.1;
 
 // The limit on replication.
 
-/// The bytes that are still unwritten may be wrong by this share, and by the second once the first pass has been
-/// counted. Chosen, to exceed the tenth by which a forecast has been short at the full load.
-pub const UNWRITTEN_MARGIN: f64 = 0.2;
-pub const UNWRITTEN_MARGIN_LATE: f64 = 0.15;
+/// The bytes that are still unwritten may be wrong by these shares: at first, once the first pass has been counted, and
+/// once it has been sent. Measured; see `journal/scouts.md`.
+pub const UNWRITTEN_MARGINS: [f64; 3] = [0.2, 0.15, 0.08];
 /// The least margin, as a share of all bytes. Chosen, to cover the small files that the forecast does not list.
 pub const FORECAST_MARGIN_MIN: f64 = 0.01;
 /// Room is kept for the loss of the largest host: for its regions' own bytes again, and for the first of these numbers of
@@ -96,6 +99,12 @@ pub const RESERVED_COPIES_PER_REGION: [f64; 2] = [1.0, 5.0];
 pub const COPIED_SHARE_MAX: f64 = 0.05;
 /// The replication that the loss of a host is meant to cost. Chosen.
 pub const RESERVE_REPLICATION: f64 = 0.1;
+/// The share of its hosts whose loss a job should have room for. Chosen: 8 of 400 machines were lost in one real job.
+pub const LOST_HOSTS_SHARE: f64 = 0.02;
+/// Rebuilding a region on a dozen scouts costs this many times its input. Simulated; see `journal/scouts.md`.
+pub const REBUILD_COPIES: f64 = 6.0;
+/// Helpers may use the room for the second and later of those losses, at this many times the usual price. Simulated likewise.
+pub const RESERVE_PREMIUM: f64 = 5.0;
 /// What a job may still spend, once it must end above its limit, on doing without slow or stuck nodes; and on saving
 /// time, if it would end there with no fault too. Simulated: it pays for all the help that one very late region can use.
 pub const OVERRUN_REPLICATION_MAX: f64 = 0.35;
@@ -132,6 +141,12 @@ pub const UNSEEN_STATE_SHARE: f64 = 0.05;
 /// That main output is lists, so it is taken to be at least this much for each neighbour of each point. `search` writes
 /// 4 bytes for each and 4 for the point. Measured for `match`, at up to 4.7, and rounded up.
 pub const UNSEEN_BYTES_PER_NEIGHBOUR: f64 = 5.0;
+/// A light copy is taken to be this share of its region's points, and leads this share of that main output. Measured, and
+/// rounded up; see `journal/light-copies.md`.
+pub const UNSEEN_LIGHT_COPY_SHARE: f64 = 0.2;
+pub const UNSEEN_LEADS_SHARE: f64 = 0.7;
+/// A part is not scouted, nor a light copy made, once that has failed this often. Chosen.
+pub const OPTIONAL_FAILURES_MAX: usize = 4;
 /// A thief is ready after this many times the copy's own time, as it must also decode the file. Chosen.
 pub const SETUP_PER_COPY: f64 = 1.5;
 /// A copy that takes this many times its estimate, and [`OPERATION_PATIENCE_SECONDS`] more, is not waited for.

@@ -5,23 +5,23 @@
 //!
 //! - A region's *owner* runs all its undivided tasks. Regions are dealt to owners by their work, so that hosts end
 //!   together. A region whose owner is lost, slow or stuck gets another in the same way.
-//! - Its *helpers*, which [`crate::stealing`] chooses, run some of its parts. They get copies of what parts read,
-//!   and the owner gets copies of what they write.
+//! - Its *helpers*, which [`crate::stealing`] chooses, take the work of some of its parts: see [`crate::scouts`]. They
+//!   get copies of what they read, and the owner gets what they write.
 
 use std::cmp::Reverse;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
-use kestrel_task::{Class, FileId, Input, Pace, TaskId, Width};
+use kestrel_task::{Class, FileId, Input, Pace, Stage, TaskId, Width};
 
 use crate::budget::Budget;
 use crate::cores::Loads;
-use crate::durability::{FileCopy, Operations};
+use crate::durability::FileCopy;
 use crate::job::Job;
 use crate::needs::Need;
-use crate::policy::{
-    COPY_OVERDUE_FACTOR, OPERATION_PATIENCE_SECONDS, PACE_SHARE, RELIEF_SECONDS_MIN, RELIEF_SHARE_MIN,
-};
+use crate::policy::{PACE_SHARE, RELIEF_SECONDS_MIN, RELIEF_SHARE_MIN};
 use crate::protocol::NodeId;
+use crate::replicas::Replicas;
+use crate::scouts::{has_light_copy, has_scouts, helping_task, unsifted_bytes};
 
 /// The nodes that work on one region.
 #[derive(Clone, Default)]
@@ -30,6 +30,11 @@ pub struct Team {
     pub helpers: Vec<NodeId>,
     /// A fault has set it back, so it may use the replication that is reserved for faults.
     pub is_recovering: bool,
+    /// Its index has been lost, and whether it still is.
+    was_lost: bool,
+    is_lost: bool,
+    /// It is rebuilt on as many scouts as save time, whatever the limit on replication. See [`Regions::review_helpers`].
+    pub is_time_first: bool,
     /// Some node other than its owner may have written its state.
     is_scattered: bool,
 }
@@ -45,64 +50,10 @@ impl Team {
         self.helpers.push(node);
         self.is_scattered = true;
     }
-}
 
-/// Which nodes hold each state file, or soon will.
-pub struct Replicas<'a> {
-    job: &'a Job,
-    arriving: BTreeSet<(FileId, NodeId)>,
-    /// How many copies each node is sending.
-    sending: BTreeMap<NodeId, u32>,
-    /// Nodes whose copies are overdue, though their sources are not slow.
-    laggards: BTreeSet<NodeId>,
-}
-
-impl<'a> Replicas<'a> {
-    /// Counts the copies that are under way.
-    pub fn new(job: &'a Job, operations: &Operations) -> Self {
-        let (arriving, sending, laggards) = Default::default();
-        let mut replicas = Replicas { job, arriving, sending, laggards };
-        for (copy, start) in operations.copies().filter(|(copy, _)| copy.file.kind.class() == Class::State) {
-            replicas.arriving.insert((copy.file, copy.target));
-            let sending = *replicas.sending.entry(copy.source).and_modify(|count| *count += 1).or_insert(1);
-            let seconds = job.times.copy_seconds(job.expected_bytes(copy.file));
-            if !job.nodes.is_slow(copy.source)
-                && job.now - start
-                    > COPY_OVERDUE_FACTOR * f64::from(sending) * seconds + OPERATION_PATIENCE_SECONDS
-            {
-                replicas.laggards.insert(copy.target);
-            }
-        }
-        replicas
-    }
-
-    /// Whether the node can be counted on to take copies and to run tasks.
-    pub fn is_sound(&self, node: NodeId) -> bool {
-        self.job.is_fit(node) && !self.laggards.contains(&node)
-    }
-
-    fn has(&self, node: NodeId, file: FileId) -> bool {
-        self.job.lineage.holders(file).contains(&node) || self.arriving.contains(&(file, node))
-    }
-
-    /// The bytes of those files that the node neither holds nor is fetching, written yet or not.
-    pub fn lacking_bytes(&self, files: &[FileId], node: NodeId) -> f64 {
-        files.iter().filter(|id| !self.has(node, **id)).map(|id| self.job.expected_bytes(*id)).sum()
-    }
-
-    /// Has `target` fetch what it lacks of the files that can be read, each from the holder that is sending least.
-    fn fetch(&mut self, files: &[FileId], target: NodeId, is_optional: bool, copies: &mut Vec<FileCopy>) {
-        let job = self.job;
-        for &file in files {
-            let is_far = |holder: NodeId| job.nodes[holder].host != job.nodes[target].host;
-            let rank = |id: &NodeId| (job.nodes.is_slow(*id), self.sending.get(id).copied(), is_far(*id));
-            if !self.has(target, file)
-                && let Some(source) = job.readable_holders(file).min_by_key(rank)
-            {
-                copies.push(FileCopy { file, source, target, is_optional });
-                *self.sending.entry(source).or_default() += 1;
-            }
-        }
+    /// The bytes that helpers may add for its sake.
+    pub fn room(&self, budget: &Budget) -> f64 {
+        if self.is_time_first { f64::INFINITY } else { budget.room(self.is_recovering) }
     }
 }
 
@@ -112,7 +63,11 @@ pub fn state_inputs<'a>(job: &Job, needs: impl IntoIterator<Item = &'a Need>) ->
     for need in needs {
         let is_repeat = stage.replace(need.task.stage) == Some(need.task.stage);
         for &input in &job.graph.spec(need.task.stage).inputs {
-            if input.kind().class() == Class::State && !(is_repeat && matches!(input, Input::Region(_))) {
+            // Leads are read once, and so are not worth a copy.
+            let is_fetched = matches!(input, Input::Leads(_))
+                || input.kind().is_read_in_pieces() && need.task != need.task.served();
+            let is_listed = is_repeat && matches!(input, Input::Region(_));
+            if input.kind().class() == Class::State && !is_fetched && !is_listed {
                 let indexes = job.graph.sources(need.task, input);
                 files.extend(indexes.map(|index| FileId { kind: input.kind(), index }));
             }
@@ -127,6 +82,17 @@ pub fn state_inputs<'a>(job: &Job, needs: impl IntoIterator<Item = &'a Need>) ->
 pub fn parts_of(job: &Job, region: u32) -> impl Iterator<Item = &Need> {
     let stages = job.graph.stages().iter().filter(|spec| spec.width == Width::Parts);
     stages.flat_map(move |spec| job.needs.among(spec.stage, job.graph.tasks_of(spec.stage, region)))
+}
+
+/// What helpers would run for those.
+pub fn helping_tasks(job: &Job, region: u32) -> Vec<Need> {
+    parts_of(job, region).filter_map(|part| helping_task(job, part)).collect()
+}
+
+/// The share of those tasks' output for which room is kept, in a team of so many. A scout's part can go back to the owner
+/// at no cost in bytes. What any other helper writes must be copied, and it may come to run every part.
+pub fn returned_share(job: &Job, members: usize) -> f64 {
+    if has_scouts(job) || members <= 1 { 1.0 - 1.0 / members.max(1) as f64 } else { 1.0 }
 }
 
 /// All the needs of one region, in order.
@@ -148,6 +114,8 @@ pub fn state_written<'a>(job: &Job, parts: impl Iterator<Item = &'a Need>) -> f6
 #[derive(Default)]
 pub struct Regions {
     pub teams: Vec<Team>,
+    /// The hosts that have lost a region's index.
+    lost_hosts: BTreeSet<u32>,
 }
 
 impl Regions {
@@ -163,13 +131,17 @@ impl Regions {
         (team.owner, team.is_scattered) = (Some(node), true);
     }
 
-    /// Whether the node belongs to the task's team, and holds all the state that the task reads.
-    pub fn can_run(&self, job: &Job, need: &Need, node: NodeId) -> bool {
-        let team = &self.teams[need.region.expect("only a region has a team") as usize];
-        let is_part = || job.graph.spec(need.task.stage).width == Width::Parts;
+    /// What the node would run towards this need: `None` unless it belongs to the team, and holds all the state for that.
+    pub fn task_for(&self, job: &Job, need: &Need, node: NodeId) -> Option<Need> {
+        let region = need.region.expect("only a region has a team");
+        let team = &self.teams[region as usize];
+        let is_helper = || team.helpers.contains(&node) && (!has_scouts(job) || has_light_copy(job, region));
+        let task = match team.owner == Some(node) {
+            true => *need,
+            false => is_helper().then(|| helping_task(job, need))??,
+        };
         let holds = |id| job.lineage.file(id).is_none_or(|file| file.holders.contains(&node));
-        (team.owner == Some(node) || team.helpers.contains(&node) && is_part())
-            && (!team.is_scattered || state_inputs(job, [need]).into_iter().all(holds))
+        (!team.is_scattered || state_inputs(job, [&task]).into_iter().all(holds)).then_some(task)
     }
 
     /// Where each region is being searched, and how fast, once enough has run to tell. A region that has no owner
@@ -198,8 +170,11 @@ impl Regions {
             if let Some(owner) = team.owner.filter(|owner| job.is_worth_waiting_for(*owner)) {
                 replicas.fetch(&state_inputs(job, needs_of(job, region)), owner, false, &mut copies);
             }
-            for &helper in team.helpers.iter().filter(|_| with_helpers) {
-                replicas.fetch(&state_inputs(job, parts_of(job, region)), helper, true, &mut copies);
+            if with_helpers && !team.helpers.is_empty() {
+                let files = state_inputs(job, &helping_tasks(job, region));
+                for &helper in &team.helpers {
+                    replicas.fetch(&files, helper, !team.is_time_first, &mut copies);
+                }
             }
         }
         copies
@@ -213,10 +188,14 @@ impl Regions {
             files.retain(|id| job.readable_holders(*id).next().is_some());
             bytes += team.owner.map_or(0.0, |owner| replicas.lacking_bytes(&files, owner));
             if !team.helpers.is_empty() {
-                let files = state_inputs(job, parts_of(job, region));
+                let tasks = helping_tasks(job, region);
+                let files = state_inputs(job, &tasks);
                 bytes += team.helpers.iter().map(|node| replicas.lacking_bytes(&files, *node)).sum::<f64>();
-                bytes += state_written(job, parts_of(job, region));
+                // A scout can be let go after any part.
+                let sure = if has_scouts(job) { team.helpers.len() } else { tasks.len() };
+                bytes += state_written(job, tasks.iter().take(sure));
             }
+            bytes += parts_of(job, region).map(|part| unsifted_bytes(job, part)).sum::<f64>();
         }
         let strays = job.attempts.wanted().filter(|attempt| {
             let team = attempt.need.region.map(|region| &self.teams[region as usize]);
@@ -225,17 +204,49 @@ impl Regions {
         bytes + state_written(job, strays.map(|attempt| &attempt.need))
     }
 
+    /// The leads that the present scouts are expected to write, after one part each.
+    pub fn later_leads_bytes(&self, job: &Job) -> f64 {
+        let of_team = |(region, team): (u32, &Team)| {
+            let (tasks, scouts) = (helping_tasks(job, region), team.helpers.len());
+            let all = state_written(job, tasks.iter()) * returned_share(job, scouts + 1);
+            (all - state_written(job, tasks.iter().take(scouts))).max(0.0)
+        };
+        self.scattered().filter(|(_, team)| has_scouts(job) && !team.helpers.is_empty()).map(of_team).sum()
+    }
+
     /// Lets go the helpers that are unfit or have nothing left to do, and all of them if the limit on replication no
     /// longer has room for them. Then charges `budget` with the copies that the teams still need.
-    pub fn dismiss_helpers(&mut self, replicas: &Replicas, budget: &mut Budget) {
+    ///
+    /// The limit is kept through the loss of one host, even if its regions must be rebuilt alone. After a second, time
+    /// comes first for every lost region, as it does where scouts add next to nothing.
+    pub fn review_helpers(&mut self, replicas: &Replicas, budget: &mut Budget) {
+        let job = replicas.job;
+        let time_wins = has_scouts(job) && (self.lost_hosts.len() > 1 || budget.is_rebuild_negligible(job));
         for (region, team) in (0..).zip(&mut self.teams) {
-            team.helpers
-                .retain(|node| replicas.is_sound(*node) && parts_of(replicas.job, region).count() > 0);
+            team.is_time_first = team.was_lost && time_wins;
+            team.helpers.retain(|node| replicas.is_sound(*node) && parts_of(job, region).next().is_some());
         }
         if self.committed_bytes(replicas) > budget.room(true) {
-            self.teams.iter_mut().for_each(|team| team.helpers.clear());
+            self.dismiss_optional_helpers();
         }
         budget.spend(self.committed_bytes(replicas));
+    }
+
+    /// Lets go all the helpers that need room under the limit.
+    pub fn dismiss_optional_helpers(&mut self) {
+        self.teams.iter_mut().filter(|team| !team.is_time_first).for_each(|team| team.helpers.clear());
+    }
+
+    /// Takes note of the regions whose index has just been lost, before they get new owners.
+    fn note_losses(&mut self, job: &Job) {
+        let mut are_lost = vec![false; self.teams.len()];
+        let redos = job.needs.among(Stage::Index, 0..u32::MAX).iter().filter(|need| need.is_redo);
+        redos.filter_map(|need| need.region).for_each(|region| are_lost[region as usize] = true);
+        for (team, is_lost) in self.teams.iter_mut().zip(are_lost) {
+            let loser = team.owner.filter(|_| is_lost && !team.is_lost);
+            self.lost_hosts.extend(loser.map(|owner| job.nodes[owner].host));
+            (team.is_lost, team.was_lost) = (is_lost, team.was_lost || is_lost);
+        }
     }
 
     /// Finds an owner for each region that has none, or a better one. The largest go first, each to the node
@@ -250,6 +261,7 @@ impl Regions {
         is_budget_fresh: bool,
     ) -> Vec<(FileId, NodeId)> {
         let (job, mut abandoned) = (replicas.job, Vec::new());
+        self.note_losses(job);
         let mut is_urgent = vec![false; self.teams.len()];
         for need in job.needs.all().iter().filter(|need| need.is_ready || need.is_redo) {
             let Some(region) = need.region else { continue };

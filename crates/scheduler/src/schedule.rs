@@ -23,10 +23,11 @@ use crate::policy::{
 };
 use crate::progress::{self, Progress};
 use crate::protocol::{self, AttemptId, NodeId, Receipt, Unfinished};
-use crate::regions::{Regions, Replicas};
+use crate::regions::Regions;
+use crate::replicas::Replicas;
 use crate::stragglers::Suspect;
 use crate::times::Timing;
-use crate::{assignment, garbage, stealing};
+use crate::{assignment, garbage, scouts, stealing};
 
 /// Each node's name, with its files as (path, checksum).
 type Listing = Vec<(String, Vec<(String, String)>)>;
@@ -232,7 +233,7 @@ impl Schedule {
         for (id, attempt) in running.into_iter().filter(|(_, attempt)| attempt.cancelled.is_none()) {
             let (job, task) = (&mut self.job, attempt.need.task);
             let is_hung = job.is_hung(&attempt);
-            if !is_hung && job.needs.get(task).is_some() {
+            if !is_hung && scouts::is_of_use(job, task) {
                 continue;
             }
             let node = job.nodes[attempt.node].name.clone();
@@ -263,17 +264,18 @@ impl Schedule {
     fn arrange_teams(&mut self, is_planning: bool) {
         let (job, replicas) = (&self.job, Replicas::new(&self.job, &self.operations));
         if is_planning {
-            self.regions.dismiss_helpers(&replicas, &mut self.budget);
+            self.regions.review_helpers(&replicas, &mut self.budget);
         }
         let abandoned = self.regions.choose_owners(&replicas, &mut self.budget, is_planning);
         if !abandoned.is_empty() {
             // The next step finds what must be done again, and so which copies and helpers are of use.
             return abandoned.into_iter().for_each(|(id, node)| self.job.lineage.drop_holder(id, node));
         }
-        if is_planning && self.budget.room(true) < 0.0 {
+        if is_planning {
             // A new owner must have its copies, and they may have taken the room that the helpers were left.
-            self.regions.teams.iter_mut().for_each(|team| team.helpers.clear());
-        } else if is_planning {
+            if self.budget.room(true) < 0.0 {
+                self.regions.dismiss_optional_helpers();
+            }
             let job_seconds =
                 |regions: &_| job.now + progress::seconds_left(job, regions, &self.budget).unwrap_or(0.0);
             stealing::recruit_helpers(job, &mut self.regions, &replicas, &self.budget, job_seconds);
@@ -570,8 +572,13 @@ impl Schedule {
             self.learn_files(receipt);
             let job = &mut self.job;
             if let Some(spec) = job.graph.get(receipt.task.stage).filter(|_| receipt.outcome.is_ok()) {
-                let need = Need::first_run(&job.graph, receipt.task);
-                if let Some(region) = need.region.filter(|_| spec.is_undivided()) {
+                let mut need = Need::first_run(&job.graph, receipt.task);
+                need.has_leads =
+                    receipt.read.iter().any(|read| spec.inputs.contains(&Input::Leads(read.kind)));
+                // The receipt of a light copy comes last, but may be a former owner's.
+                if let Some(region) =
+                    need.region.filter(|_| spec.is_undivided() && spec.stage != Stage::Lighten)
+                {
                     self.regions.note_owner(region, job.nodes.id(&receipt.node));
                 }
                 let by_cpu = receipt.cpu_seconds / f64::from(job.setup.spec.worker_threads.max(1));

@@ -3,25 +3,29 @@
 //! The borders' rules and the lending of cores even out most work for free. Stealing costs a copy of a region's
 //! state for each helper, and is for what they leave: a lost region, and one that could not shed its work.
 
-use std::collections::{BTreeSet, HashMap};
+use std::collections::{BTreeSet, HashMap, HashSet};
 
-use kestrel_task::{FileId, Kind, StageSpec, Width};
+use kestrel_task::{FileId, Kind, Stage, StageSpec, Width};
 
 use crate::budget::Budget;
 use crate::cores::Loads;
 use crate::job::Job;
 use crate::policy::{
-    FULL_PRICE_REGIONS, RECOVERY_DISCOUNT, SETUP_PER_COPY, SLACK_SECONDS, THEFTS_PLANNED_MAX,
-    TIME_SHARE_PER_REPLICATION,
+    FULL_PRICE_REGIONS, RECOVERY_DISCOUNT, RESERVE_PREMIUM, SETUP_PER_COPY, SLACK_SECONDS,
+    THEFTS_PLANNED_MAX, TIME_SHARE_PER_REPLICATION,
 };
 use crate::protocol::NodeId;
-use crate::regions::{Regions, Replicas, parts_of, state_inputs, state_written};
+use crate::regions::{Regions, helping_tasks, parts_of, returned_share, state_inputs, state_written};
+use crate::replicas::Replicas;
+use crate::scouts::has_scouts;
 
 /// The parts of one region that have not begun, and who is expected to run them.
 #[derive(Default)]
 pub struct Backlog {
     /// The seconds of each.
     parts: Vec<f64>,
+    /// The owner, and the share of each part that is left to it after a scout.
+    sifter: Option<(NodeId, f64)>,
     /// Each member of the team, with the seconds that it has been dealt.
     shares: Vec<(NodeId, f64)>,
 }
@@ -31,6 +35,14 @@ impl Backlog {
     fn deal(&mut self, job: &Job, loads: &mut Loads) {
         self.shares.iter_mut().for_each(|(node, seconds)| loads.add(*node, -std::mem::take(seconds)));
         self.parts.sort_by(|a, b| b.total_cmp(a));
+        // The sifting comes first, for an even share of the parts, so that the owner is dealt fewer of them.
+        let scouted = self.parts.iter().sum::<f64>() * (1.0 - 1.0 / self.shares.len().max(1) as f64);
+        if let Some((owner, share)) = self.sifter
+            && let Some((_, seconds)) = self.shares.iter_mut().find(|(node, _)| *node == owner)
+        {
+            *seconds = share * scouted * job.slowdown(owner);
+            loads.add(owner, *seconds);
+        }
         for part in &self.parts {
             let end = |node: NodeId| loads.end_with(node, part * job.slowdown(node)).to_bits();
             let Some((node, seconds)) = self.shares.iter_mut().min_by_key(|share| end(share.0)) else {
@@ -57,26 +69,35 @@ pub fn recruit_helpers(
 ) {
     let mut idle = idle_nodes(job, regions, replicas);
     let has_parts = |spec: &StageSpec| spec.width == Width::Parts && job.needs.has_stage(spec.stage);
-    if idle.is_empty() || budget.room(true) <= 0.0 || !job.graph.stages().iter().any(has_parts) {
+    let has_room = budget.room(true) > 0.0 || regions.teams.iter().any(|team| team.is_time_first);
+    if idle.is_empty() || !has_room || !job.graph.stages().iter().any(has_parts) {
         return;
     }
     let (mut loads, mut backlogs) = outlook(job, regions);
+    let shares = backlogs.iter().filter(|_| has_scouts(job)).flat_map(|backlog| &backlog.shares);
+    let engaged = HashSet::<_>::from_iter(shares.filter(|share| share.1 > 0.0).map(|share| share.0));
     let discount = f64::from(job.graph.regions().min(FULL_PRICE_REGIONS)) / f64::from(FULL_PRICE_REGIONS);
     let price =
         discount * TIME_SHARE_PER_REPLICATION * job_seconds(regions) / job.setup.spec.input_bytes() as f64;
     let end = |loads: &Loads| loads.last().map_or(0.0, |(_, end)| end);
-    let (first_end, mut thefts, mut spent, mut paid) = (end(&loads), Vec::new(), 0.0, 0.0);
+    let (first_end, mut thefts, mut spent, mut paid) =
+        (end(&loads), Vec::new(), regions.later_leads_bytes(job), 0.0);
     let (mut best_count, mut best_profit) = (0, SLACK_SECONDS);
     while let Some((victim, _)) = loads.last().filter(|_| thefts.len() < THEFTS_PLANNED_MAX) {
         let shares = (0..).zip(&backlogs).filter_map(|(at, backlog)| Some((at, backlog.share_of(victim)?)));
         let Some((region, _)) = shares.max_by(|a, b| a.1.total_cmp(&b.1)) else { break };
         let (backlog, team) = (&mut backlogs[region as usize], &regions.teams[region as usize]);
         // The size of a copy is a guess until the region has been indexed once.
-        let files = state_inputs(job, parts_of(job, region));
-        if files.iter().any(|id| is_unindexed(job, *id)) {
+        if state_inputs(job, parts_of(job, region)).iter().any(|id| is_unindexed(job, *id)) {
             break;
         }
-        let price = if team.is_recovering { RECOVERY_DISCOUNT * price } else { price };
+        let tasks = helping_tasks(job, region);
+        let files = state_inputs(job, &tasks);
+        let price = match team.is_recovering {
+            true => RECOVERY_DISCOUNT * price,
+            false if spent > budget.room_beside_losses() => RESERVE_PREMIUM * price,
+            false => price,
+        };
         let setup_seconds = |bytes| SETUP_PER_COPY * job.times.copy_seconds(bytes);
         let holders = BTreeSet::from_iter(files.iter().flat_map(|id| job.readable_holders(*id)));
         let all_bytes: f64 = files.iter().map(|id| job.expected_bytes(*id)).sum();
@@ -86,16 +107,20 @@ pub fn recruit_helpers(
         let cost =
             |node: NodeId| loads.end_with(node, setup_seconds(lacking(node)) + part) + price * lacking(node);
         let outsiders = idle.iter().copied().filter(|node| backlog.share_of(*node).is_none());
+        // A node that merely waits for its own parts would leave before its copy had paid, unless it waits for this region.
+        let is_awaited =
+            team.is_recovering || parts_of(job, region).any(|part| part.task.stage == Stage::Search);
+        let outsiders = outsiders.filter(|node| is_awaited || !engaged.contains(node));
         let Some(thief) = outsiders.min_by_key(|node| cost(*node).to_bits()) else { break };
 
-        // Room is kept for every part's output to be copied back, but only the helper's share is paid for.
-        let (members, written) = (backlog.shares.len() as f64, state_written(job, parts_of(job, region)));
-        spent += lacking(thief) + if members == 1.0 { written } else { 0.0 };
-        paid += price * (lacking(thief) + written / members / (members + 1.0));
+        // More room may be kept for the helpers' output, but only this one's share is paid for.
+        let (members, written) = (backlog.shares.len(), state_written(job, tasks.iter()));
+        spent += lacking(thief) + written * (returned_share(job, members + 1) - returned_share(job, members));
+        paid += price * (lacking(thief) + written / (members * (members + 1)) as f64);
         loads.add(thief, setup_seconds(lacking(thief)));
         backlog.shares.push((thief, 0.0));
         backlog.deal(job, &mut loads);
-        if backlog.share_of(thief) == Some(0.0) || spent > budget.room(team.is_recovering) {
+        if backlog.share_of(thief) == Some(0.0) || spent > team.room(budget) {
             break;
         }
         idle.retain(|node| *node != thief);
@@ -115,14 +140,19 @@ fn is_unindexed(job: &Job, id: FileId) -> bool {
     id.kind == Kind::Index && has_run(id.kind) != Some(true)
 }
 
-/// The nodes that have nothing to run, and help no region yet.
+/// The nodes that have nothing to run, and help no region yet. A light copy is cheap, and its owner needs time to make it.
+/// So a node may be a scout as soon as it has begun the last task of its own, and for several regions.
 fn idle_nodes(job: &Job, regions: &Regions, replicas: &Replicas) -> Vec<NodeId> {
     let mut is_busy = vec![false; job.nodes.ids().len()];
-    let urgent = job.needs.all().iter().filter(|need| need.is_ready || need.is_redo);
-    let owners = urgent.filter_map(|need| regions.teams[need.region? as usize].owner);
+    let begun = HashSet::<_>::from_iter(job.attempts.wanted().map(|attempt| attempt.need.task));
+    for need in job.needs.all().iter().filter(|need| need.is_ready || need.is_redo) {
+        if let Some(owner) = need.region.and_then(|region| regions.teams[region as usize].owner) {
+            is_busy[owner as usize] = is_busy[owner as usize] || !begun.contains(&need.task);
+        }
+    }
     let helpers = regions.teams.iter().flat_map(|team| team.helpers.iter().copied());
     let running = job.attempts.running().map(|attempt| attempt.node);
-    owners.chain(helpers).chain(running).for_each(|node| is_busy[node as usize] = true);
+    helpers.chain(running).filter(|_| !has_scouts(job)).for_each(|node| is_busy[node as usize] = true);
     // Until the borders' rules are chosen, a host that has a region may yet be given more work for free.
     if job.graph.producer(Kind::Rules).is_some() && job.metrics.revision().is_none() {
         let owners = regions.teams.iter().filter_map(|team| team.owner);
@@ -138,16 +168,22 @@ pub fn outlook(job: &Job, regions: &Regions) -> (Loads, Vec<Backlog>) {
     let mut loads = Loads::new(job);
     // What an unfit node is running will be run again elsewhere.
     let running = job.attempts.wanted().filter(|attempt| job.is_fit(attempt.node));
-    let running: HashMap<_, _> = running.map(|attempt| (attempt.need.task, attempt)).collect();
+    let running: HashMap<_, _> = running.map(|attempt| (attempt.need.task.served(), attempt)).collect();
     let mut backlogs = Vec::new();
     for (region, team) in (0..).zip(&regions.teams).filter(|_| job.is_divided()) {
         let shares = team.members().filter(|node| job.is_worth_waiting_for(*node)).map(|node| (node, 0.0));
-        let mut backlog = Backlog { parts: Vec::new(), shares: shares.collect() };
+        let mut backlog = Backlog { shares: shares.collect(), ..Backlog::default() };
+        let owner = team.owner.filter(|owner| job.is_worth_waiting_for(*owner));
         for need in parts_of(job, region) {
-            match running.get(&need.task) {
-                Some(attempt) => loads.add(attempt.node, job.seconds_left_of(attempt)),
-                None => backlog.parts.push(job.times.seconds(need)),
+            match (running.get(&need.task), owner) {
+                (Some(attempt), _) => loads.add(attempt.node, job.seconds_left_of(attempt)),
+                (None, Some(owner)) if need.has_leads => loads.add(owner, job.times.seconds(need)),
+                (None, _) => backlog.parts.push(job.times.seconds(need)),
             }
+        }
+        if let Some(part) = parts_of(job, region).find(|part| has_scouts(job) && !part.has_leads) {
+            let share = job.times.seconds(&part.with_leads()) / job.times.seconds(part);
+            backlog.sifter = owner.map(|owner| (owner, share.min(1.0)));
         }
         backlogs.push(backlog);
     }

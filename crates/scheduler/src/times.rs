@@ -12,7 +12,7 @@ use crate::needs::Need;
 use crate::policy::{
     BLIND_FACTOR, BLIND_SECONDS, COPY_BYTES_PER_SECOND, COPY_GUESS_BYTES, DISPATCH_SECONDS,
     FAMILY_DOUBT_STAGES, LATE_FACTOR, LATE_FACTOR_UNPREDICTABLE, LATER_WORK_URGENCY, NEARLY_DONE_QUANTILE,
-    OVERRUN_SHARE, SCORING_STAGE_WEIGHT, SEARCH_SHARE, SHORTENED_REDO_SHARE, SLACK_SECONDS,
+    OVERRUN_SHARE, SCORING_STAGE_WEIGHT, SEARCH_SHARE, SHORTENED_REDO_SHARE, SIFTING_SHARE, SLACK_SECONDS,
 };
 
 /// The seconds that some tasks took, and the sum of their sizes.
@@ -129,8 +129,9 @@ impl TimeModel {
         let is_scoring = |spec: &StageSpec| last_lists.is_some_and(|last| spec.stage > last.stage);
         let weight = |spec: &StageSpec| if is_scoring(spec) { SCORING_STAGE_WEIGHT } else { 1.0 };
         let total = |number| regional().filter(|spec| family(spec) == number).map(weight).sum::<f64>();
-        self.sizes = vec![Vec::new(); graph.stages().last().map_or(0, |spec| spec.stage as usize + 1)];
-        for spec in graph.stages() {
+        let last = graph.optional_stages().last().or(graph.stages().last());
+        self.sizes = vec![Vec::new(); last.map_or(0, |spec| spec.stage as usize + 1)];
+        for spec in graph.stages().iter().chain(graph.get(Stage::Lighten)) {
             let family_share = match (total(family(spec) ^ 1) > 0.0, spec.width == Width::Parts) {
                 (false, _) => 1.0,
                 (_, true) => SEARCH_SHARE,
@@ -181,7 +182,8 @@ impl TimeModel {
     pub fn learn(&mut self, timing: Timing) {
         self.timings.push(timing);
         let (Timing { need, seconds, transfer_seconds }, size) = (timing, self.size(&timing.need));
-        let stage = &mut self.stages[need.task.stage as usize];
+        let group = self.group(&need);
+        let stage = &mut self.stages[group];
         stage.all.add(seconds, size);
         if !need.is_redo {
             stage.seconds.add(seconds);
@@ -199,15 +201,27 @@ impl TimeModel {
         self.surprises[region] = against_peers.rate().unwrap_or(1.0);
     }
 
+    /// The number of the stage with whose tasks this one is timed. A scout does the work of the stage that it serves, so it
+    /// is timed with that. The parts that only sift take the place that it leaves.
+    fn group(&self, need: &Need) -> usize {
+        let scout = need.has_leads.then(|| self.graph.scouts(need.task.stage).next()).flatten();
+        scout.map_or(need.task.stage.served(), |spec| spec.stage) as usize
+    }
+
+    /// The task's size, if it were no redo.
+    fn first_size(&self, need: &Need) -> f64 {
+        let share = if need.has_leads { SIFTING_SHARE } else { 1.0 };
+        share * self.sizes[need.task.stage.served() as usize][need.task.index as usize]
+    }
+
     fn size(&self, need: &Need) -> f64 {
-        let share = if need.is_shortened { SHORTENED_REDO_SHARE } else { 1.0 };
-        share * self.sizes[need.task.stage as usize][need.task.index as usize]
+        self.first_size(need) * if need.is_shortened && !need.has_leads { SHORTENED_REDO_SHARE } else { 1.0 }
     }
 
     /// The task's expected seconds. The rate is that of its own region and stage if any such task has been timed,
     /// else that of its stage, of its family, or of any stage. All but the first are scaled by how its region has fared.
     pub fn seconds(&self, need: &Need) -> f64 {
-        let (stage, size) = (&self.stages[need.task.stage as usize], self.size(need));
+        let (stage, size) = (&self.stages[self.group(need)], self.size(need));
         let Some(region) = need.region.map(|region| region as usize) else {
             return stage.all.rate().map_or(DISPATCH_SECONDS, |rate| rate * size);
         };
@@ -215,7 +229,8 @@ impl TimeModel {
             let overall = self.overall().rate()?;
             let mut timed = self.families[family(self.graph.spec(need.task.stage))];
             // The stages of a family differ, so the first to be timed must not speak for all of them.
-            let doubt = FAMILY_DOUBT_STAGES * size * self.sizes[need.task.stage as usize].len() as f64;
+            let doubt =
+                FAMILY_DOUBT_STAGES * size * self.sizes[need.task.stage.served() as usize].len() as f64;
             timed.add(doubt * overall, doubt);
             timed.rate()
         };
@@ -244,19 +259,18 @@ impl TimeModel {
 
     /// The task's seconds at its stage's median rate, if any task of the stage has run.
     pub fn median_seconds(&self, need: &Need) -> Option<f64> {
-        let size = self.sizes[need.task.stage as usize][need.task.index as usize];
-        Some(self.stages[need.task.stage as usize].rates.quantile(0.5)? * size)
+        Some(self.stages[self.group(need)].rates.quantile(0.5)? * self.first_size(need))
     }
 
     /// The seconds that an ordinary task of this stage and size stays within. It needs two tasks to go by.
     pub fn usual_seconds(&self, need: &Need) -> Option<f64> {
-        let seconds = &self.stages[need.task.stage as usize].seconds;
+        let seconds = &self.stages[self.group(need)].seconds;
         Some(self.median_seconds(need)?.max(seconds.quantile(0.75)?)).filter(|_| seconds.0.len() >= 2)
     }
 
     /// The service after which the task is late, by comparison with its stage.
     pub fn late_after(&self, need: &Need) -> f64 {
-        match (self.usual_seconds(need), self.stages[need.task.stage as usize].seconds.0.last()) {
+        match (self.usual_seconds(need), self.stages[self.group(need)].seconds.0.last()) {
             (Some(usual), _) if self.is_predictable(need.task.stage) => LATE_FACTOR * usual + SLACK_SECONDS,
             (Some(_), Some(longest)) => {
                 LATE_FACTOR_UNPREDICTABLE * longest + self.home_share(need) + 4.0 * SLACK_SECONDS
@@ -272,7 +286,7 @@ impl TimeModel {
         if !self.is_predictable(need.task.stage) {
             return 0.0;
         }
-        let stage = &self.stages[need.task.stage as usize];
+        let stage = &self.stages[self.group(need)];
         let long = stage.rates.quantile(NEARLY_DONE_QUANTILE).map_or(0.0, |rate| rate * self.size(need));
         // The first tasks to finish are the quickest, and say little about the rest.
         let floor =

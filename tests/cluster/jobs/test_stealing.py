@@ -10,6 +10,8 @@ import pytest
 NODES = 5
 REGIONS = 2
 SEARCHES = ("search", "match")
+# With no limit the plan takes the direct exchange, whose helpers need whole copies of the index.
+WHOLE_COPIES, LIGHT_COPIES = "inf", 100
 
 
 @pytest.fixture(scope="module")
@@ -27,8 +29,8 @@ def run(shared_cluster, failpoints, points, tmp_path):
     for stage in SEARCHES:
         failpoints.arm(f"task.{stage}.start", "always sleep 600")
 
-    def run(job: str, meanwhile=lambda: None, layout=("--parts=16",), limit=100) -> dict:
-        # The default limit has no room for these thefts. `inf` would change the plan to the direct exchange.
+    def run(job: str, meanwhile=lambda: None, layout=("--parts=16",), limit=LIGHT_COPIES) -> dict:
+        # The default limit has no room for these thefts.
         options = f"--regions={REGIONS}", f"--max-replication={limit}", *layout
         client = shared_cluster.popen("run", "cards", "--job", job, *options)
         meanwhile()
@@ -47,21 +49,32 @@ def nodes_that_ran(report: dict, stage: str) -> set[str]:
 
 
 def test_idle_nodes_steal_parts_and_their_copies_count_as_replication(run):
-    report = run("calm")
+    report = run("calm", limit=WHOLE_COPIES)
     thieves = nodes_that_ran(report, "search") - nodes_that_ran(report, "index")
     index = report["kinds"]["index"]
     assert thieves
     assert index["replicated_bytes"] == index["copied_bytes"] > 0
 
 
+def test_scouts_need_no_index_and_their_copies_and_leads_count_as_replication(run):
+    report = run("scouted")
+    kinds = report["kinds"]
+    assert nodes_that_ran(report, "scout-search") - nodes_that_ran(report, "index")
+    assert nodes_that_ran(report, "search") == nodes_that_ran(report, "index")
+    assert kinds["index"]["replicated_bytes"] == 0
+    assert kinds["light-copy"]["replicated_bytes"] == kinds["light-copy"]["copied_bytes"] > 0
+    assert kinds["search-leads"]["replicated_bytes"] == kinds["search-leads"]["read_bytes"] > 0
+
+
 def test_thefts_keep_to_the_limit_though_the_regions_are_fixed(run):
     report = run("limited", limit=2)
-    kinds = "index", "home-lists", "matched"
-    copied = sum(report["kinds"][kind]["copied_bytes"] for kind in kinds) / report["input_bytes"]
+    kinds = "index", "home-lists", "matched", "light-copy", "search-leads", "match-leads"
+    moved = [traffic["network_bytes"] for kind, traffic in report["kinds"].items() if kind in kinds]
+    copied = sum(moved) / report["input_bytes"]
     assert report["forecast_replication"] + copied < report["max_replication"] == 2
 
 
-@pytest.mark.parametrize("stage", ["sketch", "match", "measure", "finish"])
+@pytest.mark.parametrize("stage", ["lighten", "scout-search", "sketch", "match", "measure", "finish"])
 def test_a_node_that_dies_after_thefts_costs_only_time(run, failpoints, stage):
     failpoints.arm(f"task.{stage}.end", "crash")
     assert run(f"dies-{stage}")["faults"]
@@ -78,12 +91,13 @@ def test_regions_of_several_segments_stay_on_their_owners_and_survive_a_kill(run
     assert report["kinds"]["index"]["network_bytes"] == report["kinds"]["index"]["copied_bytes"]
 
 
-def test_a_thief_that_dies_is_done_without(run, failpoints, shared_cluster):
+@pytest.mark.parametrize(("limit", "copy"), [(WHOLE_COPIES, "index-*"), (LIGHT_COPIES, "light-copy-*")])
+def test_a_thief_that_dies_is_done_without(run, failpoints, shared_cluster, limit, copy):
     def kill_a_thief() -> None:
         nodes = shared_cluster.status()["nodes"]
 
         def thieves(_) -> list[dict]:
-            holding = [node for node in nodes if has(node, "index-*")]
+            holding = [node for node in nodes if has(node, copy)]
             return [node for node in holding if not has(node, "profiles-*")]
 
         os.killpg(shared_cluster.wait_for(thieves)[0]["pid"], signal.SIGKILL)
@@ -95,7 +109,7 @@ def test_a_thief_that_dies_is_done_without(run, failpoints, shared_cluster):
     def has(node: dict, pattern: str) -> bool:
         return any(path.parent not in old for path in Path(node["dir"]).glob(f"files/job-*/{pattern}"))
 
-    assert run("thief", kill_a_thief)["faults"]
+    assert run(f"thief-{limit}", kill_a_thief, limit=limit)["faults"]
 
 
 def test_the_region_of_a_hung_task_moves(run, failpoints):

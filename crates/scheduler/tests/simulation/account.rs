@@ -12,6 +12,7 @@ use crate::model::Model;
 pub struct Account {
     attempts: BTreeSet<AttemptId>,
     succeeded: BTreeSet<TaskId>,
+    have_read: BTreeSet<TaskId>,
     /// By kind, the bytes written and read: by all attempts, and by each task's first success.
     bytes: BTreeMap<Kind, [[u64; 2]; 2]>,
 }
@@ -22,11 +23,13 @@ impl Account {
             return;
         }
         let is_first = receipt.outcome.is_ok() && self.succeeded.insert(receipt.task);
+        // A scout reads its part's shuffle in its stead.
+        let is_first = [is_first, receipt.outcome.is_ok() && self.have_read.insert(receipt.task.served())];
         let written = receipt.written.iter().map(|file| (file.kind, 0, file.bytes));
         for (kind, side, bytes) in written.chain(receipt.read.iter().map(|read| (read.kind, 1, read.bytes))) {
             let [all, first] = self.bytes.entry(kind).or_default();
             all[side] += bytes;
-            first[side] += if is_first { bytes } else { 0 };
+            first[side] += if is_first[side] { bytes } else { 0 };
         }
     }
 

@@ -5,6 +5,7 @@ use kestrel_task::{Kind, Stage};
 use rayon::prelude::*;
 
 use crate::faults::{self, Fault, Trouble};
+use crate::light::{replication_but_for_scouts, scouts_bytes};
 use crate::machines::number;
 use crate::model::{Dice, Model, PARTED_REPLICATION};
 use crate::parts::{connected, moved_bytes};
@@ -110,7 +111,7 @@ fn with_room_for_two_losses() -> Model {
 }
 
 /// The most that the job comes to, if one node meets `first` as one of a few stages begins, and another `second`.
-fn most_after(first: Trouble, second: Option<Trouble>) -> f64 {
+fn most_after(first: Trouble, second: Option<Trouble>, measure: fn(&Report) -> f64) -> f64 {
     let model = with_room_for_two_losses();
     let run = |faults: &[Fault]| World::lifelike(&model, 1, 0).run(faults).unwrap();
     let mut starts = stage_starts(&model, &run(&[]));
@@ -118,29 +119,30 @@ fn most_after(first: Trouble, second: Option<Trouble>) -> f64 {
     let replication = |(_, start): (Stage, f64)| {
         let second = second.map(|trouble| Fault { start: start + 3.0, ..forever(trouble, 4) });
         let first = Fault { start: start + 0.1, ..forever(first, 1) };
-        run(&Vec::from_iter([first].into_iter().chain(second))).replication
+        measure(&run(&Vec::from_iter([first].into_iter().chain(second))))
     };
     starts.into_par_iter().map(replication).reduce(|| 0.0, f64::max)
 }
 
+/// After the second loss time comes first, so scouts may pass the limit. Nothing else may.
 #[test]
 fn a_limit_with_room_for_two_losses_holds_when_the_nodes_are_only_half_dead() {
     use Trouble::{Destroy, FullDisk, Slow, WorkerHangs};
     for (first, second) in [(FullDisk, WorkerHangs), (WorkerHangs, Destroy), (Slow, FullDisk)] {
-        let most = most_after(first, Some(second));
+        let most = most_after(first, Some(second), replication_but_for_scouts);
         assert!(most < 2.3, "{most} after {first:?} and {second:?}");
     }
 }
 
 #[test]
 fn the_helpers_of_a_recovery_leave_room_for_the_next_loss() {
-    let most = most_after(Trouble::Destroy, None);
+    let most = most_after(Trouble::Destroy, None, |report| report.replication);
     assert!(most < 2.3 - PARTED_REPLICATION / 6.0, "{most}");
 }
 
 #[test]
 fn no_state_is_copied_from_a_node_whose_worker_died_just_before_it() {
-    let most = most_after(Trouble::Kill, None);
+    let most = most_after(Trouble::Kill, None, replication_but_for_scouts);
     assert!(most < PARTED_REPLICATION * (1.0 + 1.0 / 6.0), "{most}");
 }
 
@@ -155,8 +157,9 @@ fn several_lost_hosts_leave_a_job_under_its_limit() {
         stage_starts(&model, &run(&[])).into_iter().find(|(stage, _)| *stage == Stage::Complete).unwrap();
     let loss = |node| Fault { start, end: start + 20.0, ..forever(Trouble::PowerLoss, node) };
     let report = run(&[7, 12, 17, 22].map(loss));
-    assert_eq!(moved_bytes(&report), 0, "some of the overrun was optional");
-    assert!(report.replication < 2.0, "the losses took the job over its limit: {}", report.replication);
+    assert_eq!(moved_bytes(&report), scouts_bytes(&report), "state was copied that no scout needs");
+    let needed = replication_but_for_scouts(&report);
+    assert!(needed < 2.0, "the losses took the job over its limit: {needed}");
 }
 
 #[test]

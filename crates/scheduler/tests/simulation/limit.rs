@@ -6,6 +6,7 @@ use rayon::prelude::*;
 
 use crate::faults::{self, Fault, Trouble};
 use crate::forever;
+use crate::light::replication_but_for_scouts;
 use crate::model::{Dice, Model, PARTED_REPLICATION};
 use crate::parts::{connected, moved_bytes};
 use crate::world::World;
@@ -188,7 +189,8 @@ fn a_cut_link_costs_a_job_of_fixed_regions_no_more_than_making_both_again() {
         model.spec.regions = Some(2);
         let mut world = World::lifelike(&model, 1, 0);
         world.fault_round = 2;
-        world.run(&[forever(trouble, node)]).unwrap().replication
+        // If both regions are lost, time comes first.
+        replication_but_for_scouts(&world.run(&[forever(trouble, node)]).unwrap())
     };
     let most = Vec::from_iter(cases).into_par_iter().map(replication).reduce(|| 0.0, f64::max);
     assert!(most < 2.0 * PARTED_REPLICATION, "{most}");

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use kestrel_scheduler::protocol::{Assignment, AttemptId, NodeId, Read, Receipt, Waits, Written};
 use kestrel_task::{Class, FileId, Input, Kind, Stage, TaskError, TaskId, Width};
 
-use crate::model::Model;
+use crate::model::{Model, has_leads};
 
 /// How long a worker waits for a node that neither answers nor refuses.
 const TIMEOUT_SECONDS: f64 = 2.0;
@@ -55,6 +55,8 @@ pub struct Machine {
     pub hanging: Vec<AttemptId>,
     /// What failed attempts have fetched, in a lifelike cluster.
     pub kept: BTreeMap<TaskId, (AttemptId, Fetched)>,
+    /// Its last task of any region, whose index or light copy is still in memory.
+    pub last_regional: Option<TaskId>,
     /// The threads that it may borrow.
     pub loan: u32,
     pub cpu_seconds: f64,
@@ -155,7 +157,10 @@ impl Machines {
             waits: Waits::default(),
             disk_free_bytes: None,
         };
-        let seconds_left = model.seconds(assignment.task, &assignment.wanted);
+        let seconds_left = model.attempt_seconds(&assignment, self.all[node].last_regional);
+        if assignment.stage.is_regional() {
+            self.all[node].last_regional = Some(assignment.task);
+        }
         let recorded_waits = model.record.as_ref().map(|record| record.waits(assignment.task));
         let mut task = Running {
             storing_seconds: recorded_waits.map_or(0.0, |waits| waits.outputs),
@@ -250,6 +255,11 @@ impl Machines {
                 break;
             }
             let id = FileId { kind, index };
+            // Leads stand for the shuffle, and any error in them is carried into the sum below.
+            if has_leads(work) && inputs.contains(&Input::Shuffle(kind)) {
+                sum = sum.wrapping_add(model.truth[&id].content);
+                continue;
+            }
             let found =
                 fetched.get(&id).copied().or_else(|| self.read_file(node, id, holders, work, receipt));
             fetched.extend(found.map(|found| (id, found)));
@@ -266,6 +276,13 @@ impl Machines {
                 Some(Input::Shuffle(_)) => file.bytes / file.keys.len() as u64,
                 Some(Input::Every(_)) if kind.class() == Class::Exchange => file.bytes / readers,
                 Some(Input::Every(_)) => continue,
+                Some(Input::Leads(_)) => {
+                    sum = sum.wrapping_sub(file.content);
+                    file.bytes
+                }
+                _ if kind.is_read_in_pieces() && work.stage.width == Width::Parts => {
+                    file.bytes / u64::from(model.graph.parts())
+                }
                 _ => file.bytes,
             };
             if receipt.read.last().is_none_or(|read| read.kind != kind) {

@@ -6,6 +6,7 @@ mod account;
 mod faults;
 mod hosts;
 mod lifelike;
+mod light;
 mod limit;
 mod machines;
 mod model;
@@ -15,6 +16,7 @@ mod record;
 mod recorded;
 #[expect(dead_code, reason = "only the example `replay` prints all the figures")]
 mod replay;
+mod scouts;
 mod setbacks;
 mod world;
 

@@ -6,11 +6,13 @@
 use std::collections::BTreeMap;
 use std::hash::{DefaultHasher, Hash, Hasher};
 
+use kestrel_scheduler::protocol::Assignment;
 use kestrel_task::{
     Class, Dependencies, FileId, Forecast, Graph, Input, JobSpec, Kind, PlanSummary, Revision, Stage, TaskId,
     TaskOutput, Width,
 };
 
+use crate::light;
 use crate::record::Record;
 
 /// The replication that a job with parts has, undisturbed.
@@ -20,6 +22,11 @@ pub fn hash(value: impl Hash) -> u64 {
     let mut hasher = DefaultHasher::new();
     value.hash(&mut hasher);
     hasher.finish()
+}
+
+/// Whether the attempt only sifts what a scout has found.
+pub fn has_leads(work: &Assignment) -> bool {
+    work.stage.inputs.iter().any(|input| matches!(input, Input::Leads(kind) if !work.inputs[kind].is_empty()))
 }
 
 /// A stream of numbers that its seed fixes.
@@ -185,7 +192,8 @@ impl Model {
 
     fn run(&mut self) {
         (0..self.spec.shards).for_each(|index| self.add(FileId { kind: Kind::Shard, index }, 0));
-        self.graph.clone().stages().iter().for_each(|spec| self.run_stage(spec.stage));
+        let graph = self.graph.clone();
+        graph.stages().iter().chain(graph.optional_stages()).for_each(|spec| self.run_stage(spec.stage));
     }
 
     /// The only regions that write to each of a region's first few parts.
@@ -339,6 +347,11 @@ impl Model {
 
     /// The bytes of all files of a kind, as a share of the input.
     fn parted_size(&self, kind: Kind) -> f64 {
+        if let Some(bytes) = light::point_bytes(kind).filter(|_| !self.graph.optional_stages().is_empty()) {
+            let lists = self.graph.producer(kind).is_some_and(|spec| spec.width == Width::Parts);
+            let length = if lists { self.spec.k as f64 / 20.0 } else { 1.0 };
+            return length * bytes * self.spec.points as f64 / self.spec.input_bytes() as f64;
+        }
         let producer = self.graph.producer(kind).unwrap();
         let is_first = producer.outputs.iter().find(|other| other.class() == kind.class()) == Some(&kind);
         let is_about_collisions = |kind| matches!(kind, Kind::IdCollisions | Kind::WholeIds);
@@ -417,8 +430,33 @@ impl Model {
         self.hardness * Dice(hash((self.seed, index))).between(1.4, 1.8)
     }
 
+    /// The CPU time of an attempt, on a node whose last task of any region was `previous`.
+    pub fn attempt_seconds(&self, work: &Assignment, previous: Option<TaskId>) -> f64 {
+        let (task, served) = (work.task, work.task.served());
+        let whole = |task: TaskId| self.seconds(task, &self.graph.spec(task.stage).outputs);
+        let home_seconds = || {
+            let parts = self.graph.tasks_of(Stage::Search, self.graph.region(task).unwrap());
+            parts.map(|index| whole(TaskId { stage: Stage::Search, index })).sum::<f64>()
+        };
+        let [scouting, sifting] = light::scouting_and_sifting(served.stage);
+        match task.stage {
+            Stage::Lighten => light::LIGHTENING_SHARE * home_seconds(),
+            _ if task != served => {
+                let has_copy = |last: TaskId| {
+                    last != last.served() && self.graph.region(last) == self.graph.region(task)
+                };
+                let decoding = if previous.is_some_and(has_copy) { 0.0 } else { light::DECODING_SHARE };
+                let search =
+                    if task.stage == Stage::ScoutRematch { self.seconds(served, &[]) } else { whole(served) };
+                scouting * search + decoding * home_seconds()
+            }
+            _ if has_leads(work) => sifting * whole(task),
+            _ => self.seconds(task, &work.wanted),
+        }
+    }
+
     /// On a core of its own, in about the proportions of a real job.
-    pub fn seconds(&self, task: TaskId, wanted: &[Kind]) -> f64 {
+    fn seconds(&self, task: TaskId, wanted: &[Kind]) -> f64 {
         if let Some(record) = &self.record {
             return record.seconds(task, wanted);
         }

@@ -36,7 +36,9 @@ pub fn print(model: &Model, title: &str, report: &Report) {
         return;
     }
     println!("  {} redone, {:?}", report.tasks_redone, report.faults);
-    for spec in model.graph.stages().iter().filter(|spec| spec.is_regional()) {
+    let has_run = |stage| report.timeline.iter().any(|span| span.task.stage == stage);
+    let stages = model.graph.stages().iter().chain(model.graph.optional_stages());
+    for spec in stages.filter(|spec| spec.is_regional() && has_run(spec.stage)) {
         let mut spans: Vec<_> = report.timeline.iter().filter(|span| span.task.stage == spec.stage).collect();
         spans.sort_by(|a, b| a.end.total_cmp(&b.end));
         let last = spans

@@ -13,7 +13,8 @@ use kestrel_task::{
     Class, FileId, Graph, Input, JobSpec, Kind, PlanSummary, Revision, Stage, StageSpec, TaskId, Width,
 };
 
-use crate::model::hash;
+use crate::light;
+use crate::model::{Dice, hash};
 
 /// How many regions one exchanges points with. Measured: on 400 machines, 105 of 398 regions could run `merge` while
 /// three others were lost, so each pair had a border with a chance of 0.36.
@@ -52,10 +53,13 @@ pub struct Scaling {
     pub match_time: f64,
     /// A factor on the bytes of the exchange from its first pass on, and on their forecast.
     pub bytes: f64,
+    /// Whether the plan forecasts the bytes that the job really has, and not those that it recorded.
+    pub has_true_forecast: bool,
 }
 
 impl Scaling {
-    pub const NONE: Scaling = Scaling { machines: None, match_time: 1.0, bytes: 1.0 };
+    pub const NONE: Scaling =
+        Scaling { machines: None, match_time: 1.0, bytes: 1.0, has_true_forecast: false };
 }
 
 /// What one recorded task took.
@@ -113,7 +117,9 @@ impl Record {
         let growth = f64::from(scaling.machines.unwrap_or(machines)) / f64::from(machines);
         let grown = |count: u32| ((f64::from(count) * growth).round() as u32).max(2);
         let spec = job_spec(report, (report.points as f64 * growth) as u64, grown(shards), grown(machines));
-        let plan = scaled_plan(plan, grown(report.regions), growth, scaling.bytes);
+        let corrected = scaling.has_true_forecast.then(|| true_plan(report, plan));
+        let plan =
+            scaled_plan(corrected.as_ref().unwrap_or(plan), grown(report.regions), growth, scaling.bytes);
         let revision = Revision {
             // All that travelled, but for each point's move to its home.
             sketches: (report.copies - 1.0) * spec.points as f64,
@@ -160,7 +166,7 @@ impl Record {
 
     /// For how long the task waited for its inputs, and for its outputs to be stored.
     pub fn waits(&self, task: TaskId) -> Waits {
-        self.cost(task).waits
+        if task.stage == Stage::Lighten { Waits::default() } else { self.cost(task.served()).waits }
     }
 
     /// The file's size, or `None` if the job wrote none of its kind.
@@ -168,14 +174,23 @@ impl Record {
         let Some(producer) = self.graph.producer(id.kind) else {
             return Some(self.spec.input_bytes() / u64::from(self.spec.shards));
         };
-        let seconds = self.cost(TaskId { stage: producer.stage, index: id.index }).cpu_seconds;
+        let seconds = self.cost(TaskId { stage: sized_by(producer.stage), index: id.index }).cpu_seconds;
         Some(((self.byte_rates.get(&id.kind)? * seconds) as u64).max(1))
     }
 
-    /// How much of this shuffle a reader gets, in no unit. It is taken to follow the reader's CPU time.
+    /// How much of this shuffle a reader gets from each sender, in no unit. The whole is taken to follow the reader's CPU
+    /// time, to within a quarter.
     pub fn shuffle_size(&self, kind: Kind, index: u32) -> f64 {
-        self.shuffle_reader(kind)
-            .map_or(1.0, |spec| self.cost(TaskId { stage: spec.stage, index }).cpu_seconds)
+        let Some(spec) = self.shuffle_reader(kind) else { return 1.0 };
+        let size = self.cost(TaskId { stage: spec.stage, index }).cpu_seconds
+            * Dice(index.into()).between(0.75, 1.25);
+        if spec.width != Width::Parts {
+            return size;
+        }
+        let parts = self.graph.parts();
+        let early = self.revision.early_senders[(index / parts) as usize].len() as u32;
+        let neighbours = NEIGHBOURS.min(self.graph.regions().into()) as f64;
+        if index % parts < early { size } else { size * f64::from(parts - early) / neighbours }
     }
 
     fn shuffle_reader(&self, kind: Kind) -> Option<&StageSpec> {
@@ -250,6 +265,15 @@ fn follows_first_pass(kind: Kind) -> bool {
     kind.class() == Class::Exchange && kind >= Kind::FIRST_PASS
 }
 
+fn true_plan(report: &Report, plan: &PlanSummary) -> PlanSummary {
+    let exchanged = report.kinds.iter().filter(|(kind, _)| kind.class() == Class::Exchange);
+    PlanSummary {
+        kind_bytes: exchanged.map(|(kind, traffic)| (*kind, traffic.written_bytes as f64)).collect(),
+        sketches: (report.copies - 1.0) * report.points as f64,
+        ..plan.clone()
+    }
+}
+
 fn scaled_plan(plan: &PlanSummary, regions: u32, growth: f64, bytes: f64) -> PlanSummary {
     let mut plan = plan.clone();
     for seconds in [&mut plan.region_seconds, &mut plan.region_later_seconds] {
@@ -295,6 +319,11 @@ fn costs(report: &Report, graph: &Graph, first: &BTreeMap<TaskId, &Span>) -> BTr
     costs
 }
 
+/// The recorded stage whose tasks' CPU times give the sizes of this one's files.
+fn sized_by(stage: Stage) -> Stage {
+    if stage == Stage::Lighten { Stage::Index } else { stage.served() }
+}
+
 /// A kind's bytes are shared among its stage's attempts by the CPU time of their tasks. Attempts that were repeated or
 /// lost take their share too, so that it is left out of an undisturbed job.
 fn byte_rates(
@@ -308,7 +337,9 @@ fn byte_rates(
         *attempts.entry(span.task).or_default() += 1;
     }
     let rate = |kind: Kind| {
-        let (stage, bytes) = (graph.producer(kind)?.stage, report.kinds.get(&kind)?.written_bytes as f64);
+        let stage = sized_by(graph.producer(kind)?.stage);
+        let recorded = report.kinds.get(&kind).map(|traffic| traffic.written_bytes as f64);
+        let bytes = light::point_bytes(kind).map(|bytes| bytes * report.points as f64).or(recorded)?;
         let runs = |index| f64::from(attempts.get(&TaskId { stage, index }).copied().unwrap_or(1));
         let seconds: f64 =
             costs[&stage].iter().zip(0..).map(|(cost, index)| cost.cpu_seconds * runs(index)).sum();

@@ -2,29 +2,46 @@
 
 use std::path::Path;
 
+use kestrel_scheduler::metrics::Report;
 use kestrel_task::Stage;
 
 use crate::model::Model;
 use crate::record::{Record, Scaling, read_report};
 use crate::replay::{Scenario, Summary, recorded_losses};
 
-/// The report is of a schedule that rebuilds a lost region on one machine. A schedule that does better makes this test
-/// fail, and it should then hold the new figures, until a new report can take this one's place.
-#[test]
-fn the_recorded_full_load_ends_match_and_pays_for_a_loss_as_it_really_did() {
+fn full_load() -> Report {
     let path = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../journal/runs/1200m-400-machines.json.xz");
-    let report = read_report(&path).unwrap();
-    let model = Model::recorded(Record::new(&report, Scaling::NONE).unwrap());
-    let losses = recorded_losses(&report);
+    read_report(&path).unwrap()
+}
+
+/// The job with the first of its eight losses, which came as `match` ended.
+fn replay(report: &Report, scaling: Scaling) -> Summary {
+    let (model, losses) = (Model::recorded(Record::new(report, scaling).unwrap()), recorded_losses(report));
     assert_eq!(losses.len(), 8);
-    let replayed = Scenario::of(losses[..1].to_vec()).run(&model).ending.unwrap();
-    // The machine was lost as `match` ended, and `measure` could not begin until its region had been rebuilt.
-    let figures = |summary: Summary| {
-        let match_end = summary.stages[&Stage::Match].end;
-        [match_end, summary.stages[&Stage::Measure].start - match_end, summary.even_seconds]
-    };
-    let [real, simulated] = [&report, &replayed].map(Summary::of).map(figures);
-    assert_eq!(real.map(f64::round), [1139.0, 507.0, 584.0]);
-    let is_near = |(real, simulated): (&f64, f64)| (simulated / real - 1.0).abs() <= 0.15;
-    assert!(real.iter().zip(simulated).all(is_near), "{simulated:?} against {real:?}");
+    Summary::of(&Scenario::of(losses[..1].to_vec()).run(&model).ending.unwrap())
+}
+
+/// `measure` cannot begin until the lost region has been rebuilt.
+fn seconds_of_loss(summary: &Summary) -> f64 {
+    summary.stages[&Stage::Measure].start - summary.stages[&Stage::Match].end
+}
+
+/// The recorded bytes leave no room for helpers, except in a recovery. The real job rebuilt its region on one machine.
+#[test]
+fn the_recorded_full_load_ends_match_as_it_really_did_and_rebuilds_a_region_in_a_third_of_the_time() {
+    let report = full_load();
+    let figures = |job: Summary| [job.stages[&Stage::Match].end, job.even_seconds, seconds_of_loss(&job)];
+    let [real, simulated] = [Summary::of(&report), replay(&report, Scaling::NONE)].map(figures);
+    assert_eq!(real.map(f64::round), [1139.0, 584.0, 507.0]);
+    let [match_end, even, loss] = std::array::from_fn(|at| simulated[at] / real[at]);
+    let is_near = |ratio: f64| (ratio - 1.0).abs() <= 0.15;
+    assert!(is_near(match_end) && is_near(even) && loss < 1.0 / 3.0, "{simulated:?} against {real:?}");
+}
+
+#[test]
+fn with_room_for_scouts_its_machines_end_match_together_under_the_limit() {
+    let job = replay(&full_load(), Scaling { bytes: 0.8, has_true_forecast: true, ..Scaling::NONE });
+    // Even work would end it at 711 s.
+    let match_end = job.stages[&Stage::Match].end;
+    assert!(match_end < 1.2 * 711.0 && job.replication < 2.0, "{match_end} s, at {}", job.replication);
 }

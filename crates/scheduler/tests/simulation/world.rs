@@ -13,7 +13,7 @@ use kestrel_task::{FileId, JobSpec, Kind, Pace, Stage};
 use crate::account::Account;
 use crate::faults::Fault;
 use crate::machines::{Machine, Machines, Stored, name, number};
-use crate::model::{Dice, Model};
+use crate::model::{Dice, Model, PARTED_REPLICATION};
 
 const REPAIR_SECONDS: f64 = 2.0;
 const STALL_SECONDS: f64 = 60.0;
@@ -276,11 +276,15 @@ impl<'a> World<'a> {
         let progress = self.schedule.as_ref().unwrap().progress();
         let input_bytes = model.spec.input_bytes() as f64;
         let least = progress.replication + self.account.bytes_to_come(model) as f64 / input_bytes;
-        assert_eq!(least > limit, progress.is_limit_out_of_reach, "{least} at {} s: {progress:?}", self.now);
-        if !progress.is_limit_out_of_reach {
+        // A tiny job gives its limit up without a word, as do fixed regions whose plan is over it.
+        let is_silent = input_bytes < 1e6 || model.spec.regions.is_some() && limit < PARTED_REPLICATION;
+        let has_given_up =
+            progress.is_limit_out_of_reach || is_silent && progress.history.extra_bytes_max.is_some();
+        assert_eq!(least > limit, has_given_up, "{least} at {} s: {progress:?}", self.now);
+        if !has_given_up {
             self.least_room = self.least_room.min(limit - progress.expected_replication.unwrap());
         }
-        self.optional_copies += u32::from(!progress.is_limit_out_of_reach);
+        self.optional_copies += u32::from(!has_given_up);
     }
 
     fn act(&mut self, action: Action) {

@@ -1,0 +1,78 @@
+//! The copies of regions' state: where they are or soon will be, and who sends the next.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use kestrel_task::{Class, FileId, Kind};
+
+use crate::durability::{FileCopy, Operations};
+use crate::job::Job;
+use crate::policy::{BROADCAST_BYTES_PER_HOLDER_MAX, COPY_OVERDUE_FACTOR, OPERATION_PATIENCE_SECONDS};
+use crate::protocol::NodeId;
+
+/// Which nodes hold each state file, or soon will.
+pub struct Replicas<'a> {
+    pub job: &'a Job,
+    arriving: BTreeSet<(FileId, NodeId)>,
+    /// How many copies each node is sending.
+    sending: BTreeMap<NodeId, u32>,
+    /// Nodes whose copies are overdue, though their sources are not slow.
+    pub laggards: BTreeSet<NodeId>,
+}
+
+impl<'a> Replicas<'a> {
+    /// Counts the copies that are under way.
+    pub fn new(job: &'a Job, operations: &Operations) -> Self {
+        let (arriving, sending, laggards) = Default::default();
+        let mut replicas = Replicas { job, arriving, sending, laggards };
+        for (copy, start) in operations.copies().filter(|(copy, _)| copy.file.kind.class() == Class::State) {
+            replicas.arriving.insert((copy.file, copy.target));
+            let sending = *replicas.sending.entry(copy.source).and_modify(|count| *count += 1).or_insert(1);
+            let seconds = job.times.copy_seconds(job.expected_bytes(copy.file));
+            if !job.nodes.is_slow(copy.source)
+                && job.now - start
+                    > COPY_OVERDUE_FACTOR * f64::from(sending) * seconds + OPERATION_PATIENCE_SECONDS
+            {
+                replicas.laggards.insert(copy.target);
+            }
+        }
+        replicas
+    }
+
+    /// Whether the node can be counted on to take copies and to run tasks.
+    pub fn is_sound(&self, node: NodeId) -> bool {
+        self.job.is_fit(node) && !self.laggards.contains(&node)
+    }
+
+    fn has(&self, node: NodeId, file: FileId) -> bool {
+        self.job.lineage.holders(file).contains(&node) || self.arriving.contains(&(file, node))
+    }
+
+    /// The bytes of those files that the node neither holds nor is fetching, written yet or not.
+    pub fn lacking_bytes(&self, files: &[FileId], node: NodeId) -> f64 {
+        files.iter().filter(|id| !self.has(node, **id)).map(|id| self.job.expected_bytes(*id)).sum()
+    }
+
+    /// Many scouts want one light copy at once. It reaches them soonest if each that has it passes it on to another.
+    fn is_saturated(&self, source: NodeId, file: FileId) -> bool {
+        let bytes = |copies: &u32| f64::from(*copies) * self.job.expected_bytes(file);
+        file.kind == Kind::LightCopy
+            && self.sending.get(&source).map_or(0.0, bytes) > BROADCAST_BYTES_PER_HOLDER_MAX as f64
+    }
+
+    /// Has `target` fetch what it lacks of the files that can be read, each from the holder that is sending least.
+    pub fn fetch(&mut self, files: &[FileId], target: NodeId, is_optional: bool, copies: &mut Vec<FileCopy>) {
+        let job = self.job;
+        for &file in files {
+            let is_far = |holder: NodeId| job.nodes[holder].host != job.nodes[target].host;
+            let rank = |id: &NodeId| (job.nodes.is_slow(*id), self.sending.get(id).copied(), is_far(*id));
+            if !self.has(target, file)
+                && let Some(source) = job.readable_holders(file).min_by_key(rank)
+                && !self.is_saturated(source, file)
+            {
+                copies.push(FileCopy { file, source, target, is_optional });
+                self.arriving.insert((file, target));
+                *self.sending.entry(source).or_default() += 1;
+            }
+        }
+    }
+}

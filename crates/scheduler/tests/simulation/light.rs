@@ -1,0 +1,37 @@
+//! What light copies cost. These are the figures of `journal/light-copies.md`, for a region of the full load.
+
+use kestrel_scheduler::metrics::Report;
+use kestrel_task::{Kind, Stage};
+
+/// The CPU time of a scout, and of the sifting of its leads, over that of the part without help.
+pub fn scouting_and_sifting(served: Stage) -> [f64; 2] {
+    if served == Stage::Search { [1.2, 0.05] } else { [1.15, 0.03] }
+}
+
+/// The CPU time of making a light copy, and of decoding one, over that of its region's search at home.
+pub const LIGHTENING_SHARE: f64 = 0.015;
+pub const DECODING_SHARE: f64 = 0.015;
+
+/// The bytes for each point of a kind that scouts read or write, with 24 dimensions and 20 neighbours.
+pub fn point_bytes(kind: Kind) -> Option<f64> {
+    match kind {
+        Kind::LightCopy => Some(18.0),
+        Kind::HomeRadii => Some(1.3),
+        Kind::OwnRules => Some(0.01),
+        Kind::Ranks => Some(1.5),
+        Kind::SearchLeads => Some(35.0),
+        Kind::MatchLeads | Kind::RematchLeads => Some(45.0),
+        _ => None,
+    }
+}
+
+/// The bytes of those kinds that passed between nodes.
+pub fn scouts_bytes(report: &Report) -> u64 {
+    let kinds = report.kinds.iter().filter(|(kind, _)| point_bytes(**kind).is_some());
+    kinds.map(|(_, traffic)| traffic.replicated_bytes).sum()
+}
+
+/// The job's replication, less those.
+pub fn replication_but_for_scouts(report: &Report) -> f64 {
+    report.replication - scouts_bytes(report) as f64 / report.input_bytes as f64
+}

@@ -1,0 +1,101 @@
+//! Helpers that work from light copies, and faults that are aimed at them.
+
+use std::collections::BTreeSet;
+
+use kestrel_scheduler::metrics::{Ending, Report, Span};
+use kestrel_task::{Kind, Stage};
+use rayon::prelude::*;
+
+use crate::faults::{Fault, Trouble};
+use crate::forever;
+use crate::light::scouts_bytes;
+use crate::machines::number;
+use crate::model::{Model, PARTED_REPLICATION};
+use crate::parts::{connected, moved_bytes};
+use crate::world::World;
+
+/// A short job with one region that is worth helping.
+fn uneven(limit: Option<f64>) -> Model {
+    let mut model = connected(12, limit);
+    model.hardness = 10.0;
+    model.surprises.insert(7, 3.0);
+    model
+}
+
+fn run(model: &Model, faults: &[Fault]) -> Report {
+    World::lifelike(model, 1, 0).run(faults).unwrap_or_else(|failure| panic!("{failure:?} after {faults:?}"))
+}
+
+fn done(report: &Report, stage: Stage) -> impl Iterator<Item = &Span> {
+    report.timeline.iter().filter(move |span| span.task.stage == stage && span.ending == Ending::Done)
+}
+
+/// The loss of a region's owner as it begins a stage.
+fn loss_at(report: &Report, stage: Stage, region: u32) -> Fault {
+    let span = done(report, stage).find(|span| span.task.index == region).unwrap();
+    Fault { start: span.start, ..forever(Trouble::Destroy, number(&span.node)) }
+}
+
+#[test]
+fn a_late_region_is_helped_without_a_copy_of_its_index_or_a_second_read_of_its_sketches() {
+    let report = run(&uneven(None), &[]);
+    assert!(done(&report, Stage::ScoutMatch).count() >= 4);
+    assert_eq!((moved_bytes(&report), report.tasks_redone), (scouts_bytes(&report), 0));
+    let sketches = report.kinds[&Kind::Support];
+    assert!(sketches.read_bytes <= sketches.written_bytes);
+}
+
+#[test]
+fn a_fault_at_any_step_of_helping_costs_only_time() {
+    let model = uneven(None);
+    let first = loss_at(&run(&model, &[]), Stage::Answer, 2);
+    let helped = run(&model, &[first]);
+    let troubles = [
+        Trouble::Destroy,
+        Trouble::Kill,
+        Trouble::WorkerHangs,
+        Trouble::FullDisk,
+        Trouble::Deaf,
+        Trouble::Mute,
+        Trouble::Slow,
+        Trouble::NewCoordinator,
+    ];
+    let mut faults = Vec::new();
+    for stage in [Stage::Lighten, Stage::ScoutSearch, Stage::ScoutMatch, Stage::ScoutRematch] {
+        let span = done(&helped, stage).filter(|span| number(&span.node) != first.node).last().unwrap();
+        // While its copy travels, while it runs, and before its output is read.
+        for start in [span.start - 0.05, span.start.midpoint(span.end), span.end + 0.01] {
+            faults.extend(troubles.map(|trouble| Fault { start, ..forever(trouble, number(&span.node)) }));
+        }
+    }
+    faults.into_par_iter().for_each(|fault| {
+        let report = run(&model, &[first, fault]);
+        assert_eq!(report.digest, helped.digest);
+        assert!(report.seconds < 2.0 * helped.seconds, "{} s after {fault:?}", report.seconds);
+    });
+}
+
+#[test]
+fn the_limit_holds_through_one_loss_and_after_a_second_time_comes_first() {
+    let limit = PARTED_REPLICATION * (1.0 + 1.0 / 12.0) + 0.02;
+    let model = uneven(Some(limit));
+    let first = loss_at(&run(&model, &[]), Stage::Refine, 2);
+    let one = run(&model, &[first]);
+    assert!(one.replication < limit && one.warning.is_none());
+
+    let second = loss_at(&one, Stage::Answer, 7);
+    let two = run(&model, &[first, second]);
+    let scouts = BTreeSet::from_iter(done(&two, Stage::ScoutRematch).map(|span| &span.node));
+    assert!(scouts.len() >= 6, "{scouts:?}");
+    assert!(two.replication > limit && two.warning.is_some());
+}
+
+#[test]
+fn leads_that_outlive_their_owner_are_not_found_again() {
+    let model = uneven(None);
+    let report = run(&model, &[loss_at(&run(&model, &[]), Stage::Answer, 7)]);
+    let parts = |stage| BTreeSet::from_iter(done(&report, stage).map(|span| span.task.index));
+    let (first, again) = (parts(Stage::ScoutMatch), parts(Stage::ScoutRematch));
+    assert!(!first.is_empty() && first.is_disjoint(&again), "{first:?} and {again:?}");
+    assert_eq!(done(&report, Stage::Lighten).filter(|span| span.task.index == 7).count(), 1);
+}
