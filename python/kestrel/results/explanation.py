@@ -52,11 +52,11 @@ def measures_of(result: RowReader, ids: np.ndarray) -> pa.Table:
             return _MEASURES.empty_table()
         rows, (scores, is_local) = (
             result.rows_at(part, positions),
-            ranking.scores_of(result.scores_in(part).take(positions)),
+            ranking.scores_at(result.scores_in(part), positions),
         )
         distances = pc.list_flatten(rows["distances"]).to_numpy()
         k_distances = distances.reshape(len(rows), len(distances) // len(rows)).max(axis=1, initial=0)
         columns = rows["id"].cast(pa.uint64()), scores, ranking.reasons(is_local), k_distances
         return pa.table(columns, schema=_MEASURES)
 
-    return pa.concat_tables(in_parallel(read, range(result.part_count))).sort_by("id")
+    return pa.concat_tables(in_parallel(read, range(result.part_count), ranking.SCORES_AT_ONCE)).sort_by("id")

@@ -21,11 +21,23 @@ SELECTED_MAX = 16 << 20
 CONTENDERS_MAX = 4 << 20
 #: Up to this many selected points are looked up by their ids, and no cutoff is searched for.
 LOOKED_UP_MAX = 4096
+#: The scores of this many parts are read at once. Those of a large region take about 70 MB meanwhile.
+SCORES_AT_ONCE = 6
 
 
 def scores_of(rows: pa.Table | pa.RecordBatch) -> tuple[np.ndarray, np.ndarray]:
     """Each row's score, and whether its reason is "local"."""
     return rows["score"].to_numpy(), np.asarray(pc.is_in(rows["reason"], pa.array(["local"])))
+
+
+def scores_at(rows: pa.Table, positions: np.ndarray) -> tuple[np.ndarray, np.ndarray]:
+    """The same, at some ascending positions. Arrow's own `take` would first copy the whole table."""
+    if not len(positions):
+        return np.zeros(0, np.float32), np.zeros(0, bool)
+    batches = rows.to_batches()
+    starts = np.cumsum([0, *map(len, batches)])[:-1]
+    runs = zip(batches, starts, np.split(positions, np.searchsorted(positions, starts[1:])), strict=True)
+    return scores_of(pa.Table.from_batches(batch.take(run - start) for batch, start, run in runs if len(run)))
 
 
 def reasons(is_local: np.ndarray) -> pa.Array:
@@ -209,9 +221,9 @@ def _looked_up(result: Rankable, ids: np.ndarray) -> Iterator[tuple]:
 
     def read(part: int) -> tuple:
         positions = result.find(part, ids)
-        return (part, positions, *scores_of(result.scores_in(part).take(positions))) if len(positions) else ()
+        return (part, positions, *scores_at(result.scores_in(part), positions)) if len(positions) else ()
 
-    return filter(None, in_parallel(read, range(result.part_count)))
+    return filter(None, in_parallel(read, range(result.part_count), SCORES_AT_ONCE))
 
 
 def _contenders(result: Rankable, depth: int) -> Iterator[tuple]:
@@ -219,14 +231,17 @@ def _contenders(result: Rankable, depth: int) -> Iterator[tuple]:
 
     def read(part: int) -> tuple:
         rows = result.scores_in(part)
-        positions = np.flatnonzero(rows["score"].to_numpy() >= cutoff)
-        return part, positions, *scores_of(rows.take(positions))
+        scores, least = rows["score"].to_numpy(), cutoff
+        if depth <= CONTENDERS_MAX and np.count_nonzero(scores >= least) > depth:
+            least = np.partition(scores, -depth)[-depth]
+        positions = np.flatnonzero(scores >= least)
+        return part, positions, *scores_at(rows, positions)
 
     def pruned(contender: tuple) -> tuple:
         return contender[0], *(column[contender[2] >= cutoff] for column in contender[1:])
 
     cutoff, held, size, limit = np.float32(-np.inf), [], 0, 2 * depth
-    for part, contender in enumerate(in_parallel(read, range(result.part_count)), 1):
+    for part, contender in enumerate(in_parallel(read, range(result.part_count), SCORES_AT_ONCE), 1):
         if depth > CONTENDERS_MAX:
             yield contender
             continue

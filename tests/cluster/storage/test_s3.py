@@ -8,6 +8,7 @@ import sys
 
 import boto3
 import kestrel
+import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 from kestrel import errors
@@ -67,6 +68,24 @@ def test_points_come_from_s3_and_results_go_to_it(rig, bucket):
         rig.kestrel("verify", "s3://bank/in", f"s3://bank/{folder}")
     with pytest.raises(errors.ConflictError):
         rig.client.result("nightly").export("s3://bank/exported")
+
+
+def test_a_bucket_answers_as_its_job_does(rig, bucket):
+    rows = rig.points(900)
+    rows = pa.table(
+        {
+            "id": rows["id"],
+            "vector": rows["vector"].take([*range(600), *[0] * 300]),
+            "card": [*range(9)] * 100,
+        }
+    )
+    rig.client.ingest("asked", rows, keep="card")
+    job, late = rig.client.run("asked", "asked", scores=True, regions=3), rig.points(5, 2000)
+    job.export(url := "s3://bank/asked")
+    assert kestrel.groups(url, 1) == job.groups(1) and len(job.groups(1)) == 301
+    assert kestrel.explain(url, "card=3") == job.explain("card=3")
+    assert kestrel.score(url, late, points=rows) == job.score(late)
+    assert kestrel.outliers(url, 3, by="card", new_since=url) == job.outliers(3, by="card", new_since=job)
 
 
 def test_errors_name_the_url(bucket):

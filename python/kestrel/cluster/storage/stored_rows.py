@@ -22,6 +22,8 @@ from kestrel.results.reader import first_neighbors_in, member_runs, row_schema
 _ROWS_PICKED_MAX, _SHARE_PICKED_MAX = 2048, 1 / 16
 # Kept columns are of any width, so few pieces are held at once.
 _PIECES_AT_ONCE = 6
+# Vectors are decoded in pieces of about this many values.
+_PIECE_VALUES = 1 << 22
 
 
 class StoredRows:
@@ -104,13 +106,14 @@ class StoredRows:
         return in_parallel(read, pieces, _PIECES_AT_ONCE)
 
     def points(self) -> Iterator[pa.Table]:
-        """`id` and `vector` of all the job's points, a shard at a time. For cosine they are unit vectors."""
-
-        def read(piece: tuple[str, SealedFolder, DurableFile]) -> pa.Table:
-            name, folder, file = piece
-            return self._without_repeats(name, _table(folder.fetch(file), ["id", "vector"]))
-
-        return in_parallel(read, self._batch_files(self.report["batches"], shards=True), 2)
+        """`id` and `vector` of all the job's points, in pieces. For cosine they are unit vectors."""
+        shards = self._batch_files(self.report["batches"], shards=True)
+        for name, data in in_parallel(lambda shard: (shard[0], shard[1].fetch(shard[2])), shards, 1):
+            file = pq.ParquetFile(pa.BufferReader(data))
+            for rows in file.iter_batches(
+                _PIECE_VALUES // self.report["dim"], columns=["id", "vector"], use_threads=False
+            ):
+                yield self._without_repeats(name, pa.Table.from_batches([rows]))
 
     def _batch_files(
         self, names: Sequence[str], *, shards: bool
