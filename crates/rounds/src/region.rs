@@ -222,12 +222,38 @@ impl OpenLists {
 
     /// The positions of the neighbours of the open point `at`, nearest first. `squared` becomes their squared distances.
     pub fn list(&self, at: usize, index: &Index, squared: &mut Vec<f64>) -> &[u32] {
-        let (HomeLists { rows, neighbours }, length) =
-            (&self.home, self.home.neighbours.len() / self.home.rows.len());
-        let positions = &neighbours[at * length..][..length];
         squared.clear();
-        index.squared_distances(index.points().vector(rows[at] as usize), positions, squared);
-        positions
+        index.squared_distances(
+            index.points().vector(self.rows()[at] as usize),
+            self.neighbours(at),
+            squared,
+        );
+        self.neighbours(at)
+    }
+
+    /// Measures the far end of that list, until `is_enough` says so of the count and of the least squared distance so far.
+    /// `squared` becomes those distances, in no order. Returns how many nearer neighbours were left out.
+    pub fn far_end(
+        &self,
+        at: usize,
+        index: &Index,
+        squared: &mut Vec<f64>,
+        is_enough: impl Fn(usize, f64) -> bool,
+    ) -> usize {
+        squared.clear();
+        // The index measures eight at a time.
+        for positions in self.neighbours(at).rchunks(8) {
+            index.squared_distances(index.points().vector(self.rows()[at] as usize), positions, squared);
+            if is_enough(squared.len(), squared[squared.len() - positions.len()]) {
+                break;
+            }
+        }
+        self.neighbours(at).len() - squared.len()
+    }
+
+    fn neighbours(&self, at: usize) -> &[u32] {
+        let length = self.home.neighbours.len() / self.home.rows.len();
+        &self.home.neighbours[at * length..][..length]
     }
 }
 

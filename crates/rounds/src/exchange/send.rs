@@ -189,7 +189,8 @@ fn shrunken_radii(
         });
         let shrink = |squared: &mut Vec<f64>, (at, &position): (usize, &u32)| {
             let bounds = Some(bounds.of(position)).filter(|bounds| !bounds.is_empty())?;
-            lists.list(at, index, squared);
+            // Each bound displaces at most one neighbour at home, so all but one more than those stay before the k-th.
+            let k = k - lists.far_end(at, index, squared, |count, _| count > bounds.len());
             squared.extend(bounds.iter().map(|&bound| f64::from(bound) * f64::from(bound)));
             let kth = (k <= squared.len())
                 .then(|| *squared.select_nth_unstable_by_key(k - 1, |squared| squared.to_bits()).1)?;

@@ -47,10 +47,13 @@ pub fn merge(context: Context) -> Result<TaskOutput> {
         });
         let tied_in = |(squared, entries): &mut (Vec<f64>, Vec<Entry>), (at, &position): (usize, &u32)| {
             entries.clear();
-            if remote.of(position).iter().any(|entry| entry.source != EXACT) {
-                entries.extend_from_slice(remote.of(position));
-                lists.list(at, &index, squared);
-                entries.extend(squared.iter().map(|&squared| Entry::new(precision, squared, EXACT, 0)));
+            let rounded = remote.of(position).iter().filter(|entry| entry.source != EXACT);
+            // Nothing that is nearer than every rounded distance can tie with one.
+            if let Some(least) = rounded.map(|entry| entry.bits).min() {
+                let exact = |squared: f64| Entry::new(precision, squared, EXACT, 0);
+                lists.far_end(at, &index, squared, |_, nearest| exact(nearest).bits < least);
+                let all = remote.of(position).iter().copied().chain(squared.iter().copied().map(exact));
+                entries.extend(all.filter(|entry| entry.bits >= least));
                 entries.sort();
             }
             let mixed = entries
