@@ -13,28 +13,61 @@ const INERTIAS: [u32; 4] = [1, 2, 3, 6];
 /// The rates are tried on about one row in this many, in runs of [`TRIAL_ROWS`].
 const TRIAL_SPACING: usize = 32;
 const TRIAL_ROWS: usize = 128;
+/// The order of the Exp-Golomb codes for numbers of rows.
+const ROWS_ORDER: u32 = 2;
 /// The bits of a moving mean that lie after the binary point.
 const FRACTION_BITS: u32 = 7;
 
 /// Encodes rows of `dim` grid coordinates. The caller stores the count. Any values come back, but only those of magnitude
 /// below 2^23 are compressed.
-pub fn write_cells(dim: usize, cells: &[i32]) -> Vec<u8> {
+///
+/// A row that equals the one before it is only counted. Coding it would also teach the model a scale that no other row has.
+pub fn write_cells(dim: usize, mut cells: Vec<i32>) -> Vec<u8> {
+    // For each row that is repeated: the distinct rows since the last such, and its further copies.
+    let (mut repeats, mut since, mut kept) = (Vec::<[u32; 2]>::new(), 0, 0);
+    for start in (0..cells.len()).step_by(dim) {
+        if start == 0 || cells[start..start + dim] != cells[kept - dim..kept] {
+            cells.copy_within(start..start + dim, kept);
+            (kept, since) = (kept + dim, since + 1);
+        } else if let (0, Some([_, copies])) = (since, repeats.last_mut()) {
+            *copies += 1;
+        } else {
+            repeats.push([std::mem::take(&mut since), 1]);
+        }
+    }
     let mut out = BitWriter::default();
-    put_cells(dim, cells, &mut out);
+    out.reserve(64 + 128 * repeats.len());
+    out.put_exp_golomb(repeats.len() as u32, 0);
+    repeats.as_flattened().iter().for_each(|&rows| out.put_exp_golomb(rows - 1, ROWS_ORDER));
+    put_cells(dim, &cells[..kept], &mut out);
     out.finish()
 }
 
-/// Fills `cells`, whose length says how many rows were written. `None` if the bytes run out.
+/// Fills `cells`, whose length says how many rows were written. `None` if the bytes are malformed.
 pub fn read_cells(bytes: &[u8], dim: usize, cells: &mut [i32]) -> Option<()> {
-    take_cells(&mut BitReader::new(bytes), dim, cells)
+    let mut input = BitReader::new(bytes);
+    let count = input.take_exp_golomb(0)?;
+    let mut length = || Some((input.take_exp_golomb(ROWS_ORDER)? as usize + 1) * dim);
+    let repeats: Vec<_> = (0..count).map(|_| Some([length()?, length()?])).collect::<Option<_>>()?;
+    (repeats.as_flattened().iter().sum::<usize>() <= cells.len()).then_some(())?;
+    // The distinct rows are decoded at the end, and move forwards as their copies are made.
+    let (mut from, mut to) = (repeats.iter().map(|[_, copies]| copies).sum(), 0);
+    take_cells(&mut input, dim, &mut cells[from..])?;
+    for [distinct, copies] in repeats {
+        cells.copy_within(from..from + distinct, to);
+        (from, to) = (from + distinct, to + distinct);
+        (to..to + copies).step_by(dim).for_each(|copy| cells.copy_within(to - dim..to, copy));
+        to += copies;
+    }
+    Some(())
 }
 
-/// [`write_cells`], as a part of a longer stream.
+/// Codes every row, as a part of a longer stream.
 pub fn put_cells(dim: usize, cells: &[i32], out: &mut BitWriter) {
     compiled_for!(simd, dim => encode(simd, dim, cells, out))
 }
 
-/// [`read_cells`], from a part of a longer stream.
+/// Undoes [`put_cells`].
 pub fn take_cells(input: &mut BitReader, dim: usize, cells: &mut [i32]) -> Option<()> {
     compiled_for!(simd, dim => decode(simd, input, dim, cells))
 }
@@ -156,7 +189,7 @@ mod tests {
     use crate::testing::{Random, damaged};
 
     fn bits_per_cell(dim: usize, cells: &[i32]) -> f64 {
-        let (bytes, mut back) = (write_cells(dim, cells), vec![1; cells.len()]);
+        let (bytes, mut back) = (write_cells(dim, cells.to_vec()), vec![1; cells.len()]);
         read_cells(&bytes, dim, &mut back).unwrap();
         assert_eq!(back, cells);
         8.0 * bytes.len() as f64 / cells.len() as f64
@@ -181,10 +214,13 @@ mod tests {
             };
             let cells: Vec<_> = cells[..cells.len() / dim * dim].iter().map(cell).collect();
             bits_per_cell(dim, &cells);
+            let mut usual = BitWriter::default();
+            put_cells(dim, &cells, &mut usual);
+            let usual = usual.finish();
             for kernel in Kernel::available() {
                 let mut out = BitWriter::default();
                 with_simd!(kernel, simd => vectorised!(simd, encode(simd, dim, &cells, &mut out)));
-                prop_assert_eq!(out.finish(), write_cells(dim, &cells));
+                prop_assert_eq!(&out.finish(), &usual);
             }
         }
 
@@ -195,7 +231,7 @@ mod tests {
         ) {
             read_cells(&bytes, 3, &mut [0; 30]);
             let cells = on_grid(Random::new(1).flat_cloud(200, 5, 2, 0.01), 100.0);
-            read_cells(&damaged(write_cells(5, &cells), &changes), 5, &mut [0; 1000]);
+            read_cells(&damaged(write_cells(5, cells), &changes), 5, &mut [0; 1000]);
         }
     }
 

@@ -40,6 +40,8 @@ macro_rules! lanes {
 mod ans;
 mod bits;
 mod cells;
+mod fields;
+mod flags;
 mod floats;
 mod lists;
 mod model;
@@ -53,10 +55,11 @@ mod sorted;
 mod testing;
 mod twins;
 
+pub use flags::{read_flags, write_flags};
 pub use lists::{read_lists, write_lists};
 pub use numbers::{
-    read_flags, read_ids, read_numbers, read_steps, read_wide_numbers, write_flags, write_ids, write_numbers,
-    write_steps, write_wide_numbers,
+    read_ids, read_numbers, read_steps, read_wide_numbers, write_ids, write_numbers, write_steps,
+    write_wide_numbers,
 };
 pub use packing::{pack, unpack};
 pub use rounded::{read_rounded, write_rounded};

@@ -1,4 +1,4 @@
-//! Lists of flags and of whole numbers. The reader knows how many there are.
+//! Lists of whole numbers. The reader knows how many there are.
 
 use crate::bits::{BitReader, BitWriter, bit_length, fold_sign, unfold_sign};
 
@@ -6,19 +6,6 @@ use crate::bits::{BitReader, BitWriter, bit_length, fold_sign, unfold_sign};
 const ESCAPE: u32 = 16;
 /// The code's parameters are chosen on about this many of the numbers.
 const SAMPLE: usize = 256;
-
-/// Packs flags eight to a byte. Trailing true ones are free, so a list that is all true is empty.
-pub fn write_flags(flags: &[bool]) -> Vec<u8> {
-    let told = &flags[..flags.iter().rposition(|flag| !flag).map_or(0, |last| last + 1)];
-    told.chunks(8)
-        .map(|eight| eight.iter().rev().fold(0, |byte, &flag| byte << 1 | u8::from(!flag)))
-        .collect()
-}
-
-/// Undoes [`write_flags`].
-pub fn read_flags(bytes: &[u8], count: usize) -> Vec<bool> {
-    (0..count).map(|at| bytes.get(at / 8).is_none_or(|byte| byte >> (at % 8) & 1 == 0)).collect()
-}
 
 /// Encodes ids in any order, each in as many bytes as the largest needs. Row numbers then take half of what hashes do.
 pub fn write_ids(ids: &[u64]) -> Vec<u8> {
@@ -165,11 +152,6 @@ mod tests {
     use super::*;
 
     proptest! {
-        #[test]
-        fn flags_come_back(flags in prop::collection::vec(any::<bool>(), 0..40)) {
-            prop_assert_eq!(read_flags(&write_flags(&flags), flags.len()), flags);
-        }
-
         #[test]
         fn ids_come_back(ids in prop::collection::vec(any::<u64>(), 0..40), shift in 0..65u32) {
             let ids = Vec::from_iter(ids.iter().map(|id| id.checked_shr(shift).unwrap_or(0)));

@@ -7,14 +7,14 @@
 use kestrel_search::ROUND_UP;
 use kestrel_search::simd::{Simd, widely};
 
-use crate::bits::{BitReader, BitWriter};
 use crate::cells::{read_cells, write_cells};
-use crate::floats::{exponent_of, float, floor, power_of_two, rank};
+use crate::fields::{read_fields, write_fields};
+use crate::floats::{FRACTION_BITS, exponent_of, float, power_of_two, rank};
 
 /// The bits that a refinement adds to each coordinate.
-const REFINEMENT_BITS: u32 = 4;
+const REFINEMENT_BITS: u32 = 3;
 /// No coordinate lies more steps than this from zero, so that the centres of refined cells are exactly floats.
-const STEPS_MAX: f64 = (1 << (22 - REFINEMENT_BITS)) as f64;
+const STEPS_MAX: f32 = (1 << (22 - REFINEMENT_BITS)) as f32;
 /// Beyond these exponents, a centre or an edge could underflow or overflow a float32.
 const EXPONENTS: std::ops::RangeInclusive<i32> = -120..=100;
 /// Errors are told in this share of a cell's diagonal. A typical error is about 9 such units.
@@ -36,11 +36,12 @@ impl Grid {
         // Rounding moves a point by about `step * sqrt(dim / 12)`.
         let exponent = exponent_of(error / (vector.len() as f64 / 12.0).sqrt());
         let grid = EXPONENTS.contains(&exponent).then_some(Self { exponent: exponent as i8 })?;
-        let limit = (grid.step() * STEPS_MAX) as f32;
-        vector.iter().fold(true, |fits, x| fits & (x.abs() < limit)).then_some(grid)
+        let limit = grid.step() * STEPS_MAX;
+        (vector.iter().map(|x| u32::from(x.abs() >= limit)).sum::<u32>() == 0).then_some(grid)
     }
 
     /// The grid that a sketch is on once it has been refined.
+    #[inline(always)]
     pub fn refined(self) -> Self {
         Self { exponent: self.exponent.saturating_sub(REFINEMENT_BITS as i8) }
     }
@@ -61,22 +62,27 @@ impl Grid {
     /// The distance that so many units from [`Grid::round`] stand for.
     #[inline]
     pub fn error(self, units: u32, dim: usize) -> f64 {
-        f64::from(units) * ERROR_UNIT * self.step() * (dim as f64).sqrt()
+        f64::from(units) * ERROR_UNIT * f64::from(self.step()) * (dim as f64).sqrt()
     }
 
     #[inline(always)]
-    fn step(self) -> f64 {
-        power_of_two(self.exponent.into())
+    fn step(self) -> f32 {
+        power_of_two(self.exponent.into()) as f32
     }
 
+    /// Exact within 2²² steps of zero. The addition rounds to the nearest edge, which is exactly a float. Comparing that
+    /// with `x` itself also mends a product that underflowed.
     #[inline(always)]
     fn cell(self, x: f32) -> i32 {
-        floor(f64::from(x) * power_of_two(-i32::from(self.exponent))) as i32
+        const SHIFT: f32 = (3 << 22) as f32;
+        let shifted = x * power_of_two(-i32::from(self.exponent)) as f32 + SHIFT;
+        let is_above = (shifted - SHIFT) * self.step() > x;
+        shifted.to_bits().wrapping_sub(SHIFT.to_bits() + u32::from(is_above)) as i32
     }
 
     #[inline(always)]
     fn centre(self, cell: i32) -> f32 {
-        ((f64::from(cell) + 0.5) * self.step()) as f32
+        (cell as f32 + 0.5) * self.step()
     }
 
     /// The first of the refined cells in the cell of `x`, and the bits that tell them apart.
@@ -88,9 +94,11 @@ impl Grid {
     /// The rank of the first float in the cell of `x`, and the bits that tell that cell's floats apart.
     #[inline(always)]
     fn floats_beside(self, x: f32) -> (i32, u32) {
-        let cell = f64::from(self.cell(x));
-        let (start, end) = (rank((cell * self.step()) as f32), rank(((cell + 1.0) * self.step()) as f32));
-        (start, u32::BITS - end.abs_diff(start).saturating_sub(1).leading_zeros())
+        let cell = self.cell(x) as f32;
+        let (start, end) = (rank(cell * self.step()), rank((cell + 1.0) * self.step()));
+        // The count is a power of two, or beside zero a small multiple of one, so it is exactly a float.
+        let count = end.wrapping_sub(start).max(1) as f32;
+        (start, count.to_bits().div_ceil(1 << FRACTION_BITS) - 127)
     }
 }
 
@@ -115,14 +123,13 @@ pub fn write_sketches(dim: usize, grid: Grid, vectors: &[f32]) -> Vec<u8> {
         #[inline(always)]
         || cells.iter_mut().zip(vectors).for_each(|(cell, &x)| *cell = grid.cell(x)),
     );
-    write_cells(dim, &cells)
+    write_cells(dim, cells)
 }
 
 /// Fills `centres`, whose length says how many sketches were written. `None` if the bytes run out.
 pub fn read_sketches(bytes: &[u8], dim: usize, grid: Grid, centres: &mut [f32]) -> Option<()> {
-    let mut cells = vec![0; centres.len()];
-    read_cells(bytes, dim, &mut cells)?;
-    centres.iter_mut().zip(cells).for_each(|(centre, cell)| *centre = grid.centre(cell));
+    read_cells(bytes, dim, bytemuck::cast_slice_mut(centres))?;
+    centres.iter_mut().for_each(|centre| *centre = grid.centre(centre.to_bits() as i32));
     Some(())
 }
 
@@ -146,63 +153,39 @@ pub fn complete<'a>(bytes: &[u8], centres: impl Iterator<Item = (&'a mut [f32], 
     read_fields(bytes, centres, Grid::floats_beside, |_, rank| float(rank))
 }
 
-/// Writes each coordinate's `number`, as an offset into a range whose start and width in bits the reader knows.
-/// The arithmetic has a loop of its own, which unlike the bits' can be vectorised.
-#[inline(always)]
-fn write_fields<'a>(
-    vectors: impl Iterator<Item = (&'a [f32], Grid)>,
-    range: impl Fn(Grid, f32) -> (i32, u32),
-    number: impl Fn(Grid, f32) -> i32,
-) -> Vec<u8> {
-    let (mut out, mut fields) = (BitWriter::default(), Vec::new());
-    for (vector, grid) in vectors {
-        let dim = vector.len();
-        fields.resize(dim, (0, 0));
-        out.reserve(32 * dim);
-        compiled_for!(simd, dim => {
-            for (field, &x) in fields[..dim].iter_mut().zip(&vector[..dim]) {
-                let (start, width) = range(grid, x);
-                *field = (number(grid, x).wrapping_sub(start) as u32, width);
-            }
-            out.put_all(fields[..dim].iter().map(|&(offset, width)| (offset.into(), width)));
-        });
-    }
-    out.finish()
-}
-
-/// Undoes [`write_fields`], and replaces each coordinate by the `value` of its number.
-#[inline(always)]
-fn read_fields<'a>(
-    bytes: &[u8],
-    centres: impl Iterator<Item = (&'a mut [f32], Grid)>,
-    range: impl Fn(Grid, f32) -> (i32, u32),
-    value: impl Fn(Grid, i32) -> f32,
-) -> Option<()> {
-    let (mut input, mut fields) = (BitReader::new(bytes), Vec::new());
-    for (centre, grid) in centres {
-        let dim = centre.len();
-        fields.resize(dim, (0, 0));
-        compiled_for!(simd, dim => {
-            let (fields, centre) = (&mut fields[..dim], &mut centre[..dim]);
-            fields.iter_mut().zip(&*centre).for_each(|(field, &x)| *field = range(grid, x));
-            for (number, width) in fields.iter_mut() {
-                *number = number.wrapping_add(input.take(*width)? as i32);
-            }
-            centre.iter_mut().zip(fields).for_each(|(x, field)| *x = value(grid, field.0));
-            Some(())
-        })?;
-    }
-    Some(())
-}
-
 #[cfg(test)]
 mod tests {
-    use std::iter::once;
+    use std::iter::{once, repeat};
 
     use kestrel_search::squared_distance;
     use proptest::prelude::*;
 
     use super::*;
+    use crate::testing::Random;
+
+    /// The vectors as their receiver ends up with them, and the bytes that this took.
+    fn through_all_passes(dim: usize, vectors: &[f32]) -> (Vec<f32>, usize) {
+        let (grid, mut known) = (Grid { exponent: -4 }, vec![0.0; vectors.len()]);
+        let sketches = write_sketches(dim, grid, vectors);
+        read_sketches(&sketches, dim, grid, &mut known).unwrap();
+        let refinements = write_refinements(vectors.chunks(dim).zip(repeat(grid)));
+        refine(&refinements, known.chunks_mut(dim).zip(repeat(grid))).unwrap();
+        let details = write_details(vectors.chunks(dim).zip(repeat(grid.refined())));
+        complete(&details, known.chunks_mut(dim).zip(repeat(grid.refined()))).unwrap();
+        (known, sketches.len() + refinements.len() + details.len())
+    }
+
+    #[test]
+    fn a_near_duplicate_takes_a_tenth_of_its_bytes() {
+        let (mut random, mut vectors) = (Random::new(1), Vec::new());
+        let originals = random.flat_cloud(200, 24, 0, 1.0);
+        for original in originals.chunks(24).flat_map(|original| [original; 6]) {
+            vectors.extend(original.iter().map(|&x| float(rank(x) + i32::from(random.normal() > 1.3))));
+        }
+        let (known, bytes) = through_all_passes(24, &vectors);
+        assert_eq!(known, vectors);
+        assert!(bytes - through_all_passes(24, &originals).1 < 1000 * 96 / 10);
+    }
 
     proptest! {
         #[test]
@@ -229,6 +212,20 @@ mod tests {
             check(grid, &known);
             complete(&write_details(once((&vector[..], grid))), once((&mut known[..], grid))).unwrap();
             prop_assert_eq!(known, vector);
+        }
+
+        /// Each vector is the one before it, moved by up to a chosen number of floats on each axis.
+        #[test]
+        fn near_duplicates_end_as_the_very_points(
+            first in prop::collection::vec(prop_oneof![-2.0..2.0f32, Just(0.0), Just(0.25), Just(-1e-44)], 1..30),
+            moves in prop::collection::vec((any::<[i32; 30]>(), 11..32u32), 1..20),
+        ) {
+            let (dim, mut vectors) = (first.len(), first);
+            for (steps, shift) in moves {
+                let last = vectors[vectors.len() - dim..].iter().zip(steps);
+                vectors.extend(Vec::from_iter(last.map(|(&x, step)| float(rank(x) + (step >> shift)))));
+            }
+            prop_assert_eq!(through_all_passes(dim, &vectors).0, vectors);
         }
 
         #[test]

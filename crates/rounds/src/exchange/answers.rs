@@ -157,7 +157,8 @@ pub fn reply(
         known: write_steps(known.iter().flatten().copied()),
         ids: write_ids(&new),
         lanes: write_numbers(&id_lanes),
-        references: write_wide_numbers(&references),
+        are_first_uses: write_flags(&Vec::from_iter(references.iter().map(|&back| back == 0))),
+        references: write_wide_numbers(&Vec::from_iter(references.into_iter().filter(|&back| back > 0))),
         steps: write_wide_numbers(&steps),
     });
     let reverse = lanes.into_iter().map(|ranked| name_copies(block, ranked.reverse)).collect();
@@ -205,17 +206,19 @@ fn read_answers(
     let precision = Precision::of(segment);
     let counts = read_numbers(&answers.counts, sent.positions.len())?;
     let total = counts.iter().map(|&count| count as usize).sum();
-    let mut told = read_wide_numbers(&answers.references, total)?
-        .into_iter()
-        .zip(read_wide_numbers(&answers.steps, total)?);
+    let are_first_uses = read_flags(&answers.are_first_uses, total);
+    let reuses = are_first_uses.iter().filter(|&&is_first| !is_first).count();
+    let mut references = read_wide_numbers(&answers.references, reuses)?.into_iter();
+    let mut told = are_first_uses.into_iter().zip(read_wide_numbers(&answers.steps, total)?);
     let (mut pairs, mut squared, mut used) = (Vec::with_capacity(total), Vec::with_capacity(total), 0u64);
     for ((&position, &radius), count) in sent.positions.iter().zip(&sent.radii).zip(counts) {
         let mut bits = precision.bits(length(radius) * length(radius));
-        for (rank, (reference, step)) in (0..count).rev().zip(&mut told) {
+        for (rank, (is_first_use, step)) in (0..count).rev().zip(&mut told) {
+            let reference = if is_first_use { 0 } else { references.next()? };
             bits = bits.checked_sub(step)?;
             pairs.push([position, used.checked_sub(reference)? as u32]);
             squared.push(precision.squared(bits, rank));
-            used += u64::from(reference == 0);
+            used += u64::from(is_first_use);
         }
     }
     let are_new = read_flags(&answers.are_new, used as usize);

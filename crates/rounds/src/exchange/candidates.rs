@@ -372,9 +372,16 @@ impl<'a> Receiver<'a> {
                 let (start, incoming, omitted) = (balls.len(), &slice.block.incoming, self.omitted(slice));
                 for (at, row) in slice.points.clone().filter(|&at| slice.stored(at).is_none()).zip(rows) {
                     if omits == (omitted.is_some() && !incoming.points[at].is_long) {
-                        *row = balls.len();
-                        queries.extend_from_slice(&incoming.coords[at * dim..][..dim]);
-                        balls.push(ball(&incoming.points[at], slice.block.rule, dim));
+                        let (vector, ball) = (
+                            &incoming.coords[at * dim..][..dim],
+                            ball(&incoming.points[at], slice.block.rule, dim),
+                        );
+                        // Near duplicates arrive as equal sketches, one after another, and share a search.
+                        if balls[start..].last() != Some(&ball) || !queries.ends_with(vector) {
+                            queries.extend_from_slice(vector);
+                            balls.push(ball);
+                        }
+                        *row = balls.len() - 1;
                     }
                 }
                 omissions.extend(

@@ -110,11 +110,10 @@ fn a_sketch_beside_a_bot_does_not_pull_the_bot_in() {
     let named = named.map(|(id, (sender, batch))| {
         let (_, sent) = job.files(Kind::Completed).find(|(sent, _)| sent.index == *sender).unwrap();
         let (_, sent) = sent.batches.iter().find(|(receiver, _)| *receiver == id.index).unwrap();
-        let Answers { counts, references, .. } = job::decode(batch);
+        let Answers { counts, are_first_uses, .. } = job::decode(batch);
         let counts = kestrel_codec::read_numbers(&counts, job::decode::<Outgoing>(sent).positions.len());
         let total = counts.unwrap().iter().sum::<u32>() as usize;
-        let references = kestrel_codec::read_wide_numbers(&references, total).unwrap();
-        references.iter().filter(|&&reference| reference == 0).count()
+        kestrel_codec::read_flags(&are_first_uses, total).into_iter().filter(|&is_first| is_first).count()
     });
     let revealed = completed.sum::<usize>() + named.sum::<usize>();
     assert!(revealed < 60_000, "{revealed} points were sent whole or named to another region");

@@ -331,7 +331,10 @@ pub struct Answers {
     /// Numbers: the lane of each id's segment.
     #[serde(with = "raw")]
     pub lanes: Vec<u8>,
-    /// Wide numbers: for each neighbour, zero for the next unused id, or how far back among the used ones it is.
+    /// Flags: for each neighbour, whether it is the next unused id.
+    #[serde(with = "raw")]
+    pub are_first_uses: Vec<u8>,
+    /// Wide numbers: for each of the others, how far back among the used ids it is.
     #[serde(with = "raw")]
     pub references: Vec<u8>,
     /// Wide numbers: the distances, farthest first, each as a step down from the one before or from the radius.
