@@ -124,8 +124,8 @@ pub const SUPPORT_RADII: [f32; 8] = [0.8, 1.0, 1.15, 1.3, 1.5, 1.75, 2.1, 2.6];
 /// And the depths, as shares of the support radius.
 pub const SUPPORT_DEPTHS: [f32; 6] = [0.2, 0.28, 0.34, 0.4, 0.45, 0.5];
 /// The sketches of a real job, over those of its probes under their one best rule. Real rules are chosen from small
-/// samples, and for balance.
-pub const SKETCHES_OVER_POOLED: f64 = 1.04;
+/// samples and for balance, but may have longer support radii.
+pub const SKETCHES_OVER_POOLED: f64 = 0.99;
 /// The probes that are encoded to learn the bytes of each pass.
 pub const ENCODED_PROBES: usize = 256;
 /// What a lent core adds to a busy node, as a share of what it would do for its own. An estimate.
@@ -138,11 +138,11 @@ pub const STOLEN_STRAGGLER_RATIO: f64 = 1.15;
 /// A search examines about as many candidates as lie within this many radii of its point. From 2 to 3 did about as
 /// well (`journal/balance.md`).
 pub const SEARCHED_RADII: f64 = 2.4;
-/// A coarse sketch's typical error is between half of this share of its radius and all of it. Bytes are within 1%
-/// from 0.08 to 0.18, and a finer sketch is searched faster.
-pub const SKETCH_ERROR_MAX: f64 = 0.11;
-/// No support radius exceeds this quantile of the radii near its border. At 0.9 the exchange sends 4% more, and at
-/// 0.995 under 1% less, for a slower search.
+/// The coarsest sketch's typical error is between half of this share of its radius and all of it.
+pub const SKETCH_ERROR_MAX: f64 = 0.22;
+/// The same for a sketch of the mean size. Those near a border are finer (`journal/sketch-precision.md`).
+pub const SKETCH_ERROR_USUAL: f64 = 0.076;
+/// The longest support radius follows this quantile of the radii near its border. At 0.9 the exchange sends 4% more.
 pub const SUPPORT_RADIUS_QUANTILE: f64 = 0.97;
 
 // Choosing a plan.
@@ -345,13 +345,13 @@ pub mod descent {
 /// one-way. They were counted in real jobs on the shapes of `bench/forecast_shapes.py` (`journal/forecast.md`).
 pub mod shares {
     /// Sketches that survive the first pass, for each other region with a point within a probe's home radius.
-    pub const SURVIVORS: [f64; 2] = [0.72, 0.62];
+    pub const SURVIVORS: [f64; 2] = [0.74, 0.64];
     /// Rough distances, or a direct exchange's answers, for each such point.
-    pub const ESTIMATES: f64 = 0.64;
+    pub const ESTIMATES: f64 = 0.56;
     /// Points that go whole, for each other region that holds one of a probe's final neighbours.
     pub const WHOLE: [f64; 2] = [0.58, 0.26];
     /// Answers, for each such neighbour.
-    pub const ANSWERS: [f64; 2] = [0.59, 0.35];
+    pub const ANSWERS: [f64; 2] = [0.5, 0.3];
     /// In a job without a scan: the neighbours abroad, and the regions that hold them, for each remote query.
     pub const UNSCANNED: [f64; 2] = [0.7, 0.2];
     /// The share of whole points that take their ids along, because the receiver's points may list them.
@@ -377,6 +377,8 @@ pub mod bytes {
     pub const SKETCHED_COORDINATE: f64 = 0.42;
     /// A sketch's error and radius.
     pub const BESIDE_SKETCH: f64 = 1.15;
+    /// The flag that tells whether a sketch survived.
+    pub const SURVIVAL: f64 = 0.065;
     /// A refined sketch's error.
     pub const BESIDE_REFINEMENT: f64 = 0.3;
     /// One rough distance, with its share of the flags and counts.
@@ -386,7 +388,7 @@ pub mod bytes {
     /// A whole point's flags, and the shrinking of its radius.
     pub const BESIDE_DETAILS: f64 = 0.9;
     /// An answer's float32 distance, and its reference to an id.
-    pub const ROUNDED_ANSWER: f64 = 4.0;
+    pub const ROUNDED_ANSWER: f64 = 3.9;
     /// The same with a float64 distance.
     pub const EXACT_ANSWER: f64 = 7.6;
     /// The request for the exact distance of an answer that ties, and the reply.

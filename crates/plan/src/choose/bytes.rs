@@ -146,7 +146,10 @@ impl ByteModel<'_> {
                 kinds.extend([
                     (Kind::Support, sketches * (sketch + bytes::BESIDE_SKETCH)),
                     // A cluster stores these twice.
-                    (Kind::Survivors, sketches / if self.spec.workers > 1 { 4.0 } else { 8.0 }),
+                    (
+                        Kind::Survivors,
+                        sketches * bytes::SURVIVAL * if self.spec.workers > 1 { 2.0 } else { 1.0 },
+                    ),
                     (Kind::Refinements, survivors * (refinement + bytes::BESIDE_REFINEMENT)),
                     (Kind::Estimates, estimates * bytes::ESTIMATE),
                     (Kind::Requests, whole * bytes::REQUEST),

@@ -264,7 +264,8 @@ fn cheapest_rule(counted: &[Counted]) -> [f32; 3] {
 
 /// The mean of some probes that travel. Each is encoded on its own grid, and its listed points stand for its block.
 pub fn typical_sent_point(spec: &JobSpec, density: &DensityModel, counted: &[Counted]) -> SentPoint {
-    // A vector is written this often, so that the padding of its block does not count.
+    // A vector is written this often, so that the padding of its block does not count. Every other copy is mirrored,
+    // or it would be coded as a near duplicate.
     const REPEATS: usize = 8;
     let (sample, k) = (&density.survey.sample, scanned_k(spec));
     let examine = |at: usize| {
@@ -276,15 +277,17 @@ pub fn typical_sent_point(spec: &JobSpec, density: &DensityModel, counted: &[Cou
             block.coords.chunks_exact(spec.dim).filter(|other| square(neighbour, other) < limit).count() > k
         };
         let one_way = (0..block.len().min(k)).filter(is_one_way).count() as f64 / k as f64;
-        let Some(grid) = Grid::with_error(vector, SKETCH_ERROR_MAX * counted[at].radius) else {
+        let Some(grid) = Grid::with_error(vector, SKETCH_ERROR_USUAL * counted[at].radius) else {
             return [4.0 * spec.dim as f64, 0.0, 0.0, one_way];
         };
         let sketch = match block.len() {
             rows if rows < LISTED_POINTS_MIN / 2 => bytes::SKETCHED_COORDINATE * spec.dim as f64,
             rows => write_sketches(spec.dim, grid, &block.coords).len() as f64 / rows as f64,
         };
-        let refinement = write_refinements([(vector, grid); REPEATS].into_iter()).len();
-        let details = write_details([(vector, grid.refined()); REPEATS].into_iter()).len();
+        let mirrored = Vec::from_iter(vector.iter().map(|x| -x));
+        let copies = |grid| [(vector, grid), (&mirrored[..], grid)].into_iter().cycle().take(REPEATS);
+        let (refinement, details) =
+            (write_refinements(copies(grid)).len(), write_details(copies(grid.refined())).len());
         [sketch, refinement as f64 / REPEATS as f64, details as f64 / REPEATS as f64, one_way]
     };
     let (mut sums, mut total) = ([0.0; 4], f64::MIN_POSITIVE);

@@ -1,8 +1,8 @@
 //! The exchange's heuristics. They change bytes and time, never an answer. `journal/half-depth-exchange.md` has
 //! the measurements behind them.
 
-use kestrel_plan::width;
 pub use kestrel_plan::{SEARCHED_RADII, SUPPORT_RADIUS_QUANTILE};
+use kestrel_plan::{SKETCH_ERROR_MAX, width};
 use kestrel_task::{JobSpec, Layout};
 
 /// The longest support radius that is tried, as a multiple of the [`SUPPORT_RADIUS_QUANTILE`] of the radii.
@@ -19,7 +19,7 @@ pub const SUPPORT_RADIUS_SHARES: [f64; 8] = [1.0, 0.92, 0.84, 0.76, 0.68, 0.58, 
 /// A sketch with a small gap almost surely survives, so none of its bits is wasted, and they shorten a long search.
 /// One with a gap over 0.8 seldom does. `journal/sketch-precision.md` has the counts.
 pub fn sketch_error(gap: f64) -> f64 {
-    (0.026 + 0.28 * gap * gap * gap).min(0.22)
+    (0.026 + 0.28 * gap * gap * gap).min(SKETCH_ERROR_MAX)
 }
 
 /// The gap that is assumed where no plane parts two regions.
