@@ -2,7 +2,7 @@
 
 import pytest
 from kestrel import errors
-from kestrel.cluster.catalog import keys, records
+from kestrel.cluster.catalog import keys, manifest, records
 
 
 def lose_a_file(rig, job: str) -> str:
@@ -49,6 +49,15 @@ def test_it_is_not_made_from_a_batch_that_was_dropped(rig):
     lose_a_file(rig, "dropped")
     with pytest.raises(errors.DataLostError, match="kestrel delete dropped"):
         run(rig, "dropped")
+
+
+def test_it_is_not_made_if_its_scores_are_of_the_first_definition(rig):
+    committed(rig, "earlier")
+    del (report := rig.client.result("earlier").report)["score_definition"]
+    rig.etcd.put(keys.report("earlier"), manifest.pack(report))
+    lose_a_file(rig, "earlier")
+    with pytest.raises(errors.DataLostError, match="kestrel delete earlier"):
+        run(rig, "earlier")
 
 
 def test_other_rows_never_take_its_place_and_its_deletion_takes_the_remake_along(rig):
