@@ -30,6 +30,15 @@ pub use estimate::survey::{can_plan_within, sample_rows_max};
 use estimate::{density, probes, survey};
 pub use tuning::{SEARCHED_RADII, SKETCH_ERROR_MAX, SUPPORT_RADIUS_QUANTILE};
 
+/// How fast the job's workers are, in cores that have ample memory. Zero if they cannot plan it.
+pub fn effective_cores(spec: &JobSpec) -> f64 {
+    if !can_plan_within(spec, spec.worker_memory_bytes) {
+        return 0.0;
+    }
+    let segments = sizes::segments_for(spec, spec.points as f64 / f64::from(spec.workers));
+    f64::from(spec.workers * spec.worker_threads) / sizes::segments_slowdown(segments)
+}
+
 /// Runs one task of round 0.
 pub fn run(task: TaskId, spec: &JobSpec, files: &dyn Files) -> Result<TaskOutput> {
     run_for(Lists::OfPoints, task, spec, files)

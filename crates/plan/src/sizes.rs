@@ -66,6 +66,12 @@ pub fn diagram_parts_max(spec: &JobSpec, region_points: f64) -> usize {
     if is_large { LARGE_DIAGRAM_PARTS_MAX } else { DIAGRAM_PARTS_MAX }
 }
 
+/// How many times longer a region takes for being cut into so many segments.
+pub fn segments_slowdown(segments: u32) -> f64 {
+    let doublings = libm::log2(segments.into());
+    1.0 + prices::SEGMENTS_TIME_SHARE * doublings * doublings
+}
+
 /// The nodes of the largest host.
 pub fn host_workers(spec: &JobSpec) -> u32 {
     spec.host_workers_max.max(spec.workers.div_ceil(spec.host_count()))

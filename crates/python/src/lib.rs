@@ -14,6 +14,7 @@ mod local;
 mod redundancy;
 mod results;
 mod schedule;
+mod sizing;
 mod store;
 mod worker;
 
@@ -47,6 +48,8 @@ mod _native {
     };
     #[pymodule_export]
     use crate::schedule::{Schedule, can_plan};
+    #[pymodule_export]
+    use crate::sizing::effective_cores;
     #[pymodule_export]
     use crate::store::{
         Blob, DiskWatch, StoreClient, StoreError, StoreFolder, StoreServer, StoredFile, failpoint,

@@ -30,7 +30,7 @@ mod rows;
 mod scores;
 mod unplanned;
 
-pub use kestrel_plan::{can_plan_within, sample_rows_max};
+pub use kestrel_plan::{can_plan_within, effective_cores, sample_rows_max};
 use kestrel_search::{Cancelled, Index};
 use kestrel_task::{Files, JobSpec, Result, Stage, TaskError, TaskId, TaskOutput};
 pub use unplanned::{needs_no_plan, search_unplanned};

@@ -13,7 +13,7 @@ use crate::build::bundles::deal_longest_first;
 use crate::build::draft::Draft;
 use crate::costs::{self, RemoteWork};
 use crate::estimate::density::{DensityModel, Lists, Sampled};
-use crate::sizes::{capacity, host_share, host_workers, segments_max};
+use crate::sizes::{capacity, host_share, host_workers, segments_max, segments_slowdown};
 use crate::stats::median;
 use crate::tuning::prices::*;
 use crate::tuning::*;
@@ -161,8 +161,7 @@ impl Totals<'_> {
         let Bytes { kinds, crossing, error } = self.byte_model.bytes(layout, packed);
         let (written, input_bytes) = (kinds.values().sum::<f64>(), spec.input_bytes().max(1) as f64);
         let peak_points = self.peak_points(segments) * f64::from(segments);
-        let doublings = libm::log2(segments.into());
-        let slowdown = 1.0 + SEGMENTS_TIME_SHARE * doublings * doublings;
+        let slowdown = segments_slowdown(segments);
         let home_seconds = Vec::from_iter(loads.iter().map(|load| slowdown * load.home_seconds));
         let later_seconds =
             Vec::from_iter(loads.iter().map(|load| slowdown * load.remote.seconds(spec, exchange)));

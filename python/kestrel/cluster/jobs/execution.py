@@ -21,7 +21,7 @@ from kestrel.cluster.catalog.records import Job
 from kestrel.cluster.context import Context
 from kestrel.cluster.errors import Garbled
 from kestrel.cluster.etcd import Clause, Entry, Get, Leadership, Modified, Put, request_bytes_max
-from kestrel.cluster.jobs import question, remake
+from kestrel.cluster.jobs import question, remake, sizing
 from kestrel.cluster.jobs.client import queue_writes
 from kestrel.cluster.jobs.commit import commit_writes, have_vanished, wait_at_the_gate
 from kestrel.cluster.jobs.progress import Publisher
@@ -34,10 +34,7 @@ from kestrel.runtime.driver import (
     ATTEMPTS_PER_TURN,
     Driver,
     Excluded,
-    describe_hosts,
     explain,
-    memory_for_tasks,
-    require_memory_to_plan,
 )
 from kestrel.runtime.failure_detector import FailureDetector
 from kestrel.runtime.member import Member
@@ -119,7 +116,7 @@ class Execution:
                 job = replace(job, spec=spec, revision=outcome.revision)
             return outcome.succeeded
 
-        driver = Driver(self._detector, setup, seconds, excluded, record)
+        driver = Driver(self._detector, setup, seconds, self._and_too_small(excluded, job.spec), record)
         if is_takeover and not self._take_over(driver, job, earlier):
             driver.close()
             self._start_again(job)
@@ -172,25 +169,24 @@ class Execution:
 
     def _spec(self, snapshot: Snapshot, options: dict, excluded: Excluded) -> dict:
         """Raises `JobFailedError` if a worker is too small to plan the job."""
-        members = [
-            live.member for name, live in self._detector.live_nodes().items() if name not in excluded.tasks
-        ]
-        nodes = members or [self._context.node]
-        memory = min(node.memory for node in nodes)
+        members = self._members(excluded)
         spec = {
             **options,
             "dim": snapshot.dim,
             "metric": snapshot.metric,
             "points": snapshot.points,
             "shards": len(snapshot.shards),
-            "workers": len(nodes),
-            **describe_hosts(nodes),
-            "worker_threads": min(node.cores for node in nodes),
-            "worker_memory_bytes": memory_for_tasks(memory),
             "worker_disk_bytes": self._typical_disk_bytes(members),
         }
-        require_memory_to_plan(spec, memory)
-        return spec
+        return sizing.sized_for(spec, members or [self._context.node])
+
+    def _members(self, excluded: Excluded) -> list[Member]:
+        return [
+            live.member for name, live in self._detector.live_nodes().items() if name not in excluded.tasks
+        ]
+
+    def _and_too_small(self, excluded: Excluded, spec: dict) -> Excluded:
+        return excluded._replace(tasks=excluded.tasks | sizing.too_small(spec, self._members(excluded)))
 
     def _typical_disk_bytes(self, members: list[Member]) -> int | None:
         """A node's share of its host's free space, on the median host: the schedule goes round a disk that fills."""
@@ -328,7 +324,9 @@ class Execution:
         folder = catalog.new_folder("plan")
         self._etcd.txn(then=catalog.open_folder(folder, lease=request.lease), idempotent=True)
         setup = self._setup(folder, spec, snapshot, 0) | {"plan_only": True}
-        driver = Driver(self._detector, setup, 0.0, excluded, record=lambda _: False)
+        driver = Driver(
+            self._detector, setup, 0.0, self._and_too_small(excluded, spec), record=lambda _: False
+        )
         with contextlib.closing(driver.steps()) as steps:
             for _ in steps:
                 if plan := driver.schedule.plan():
