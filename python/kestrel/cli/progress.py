@@ -159,6 +159,20 @@ def describe_overrun(expected: float) -> str:
     return f"replication will end near {expected:.2f}, over the limit; the job now copies only a little more to save time"
 
 
+def describe_loss(lost: list[str], state: dict) -> str:
+    """What it costs a job to have lost these hosts or nodes, by the first state that it publishes afterwards."""
+    never_run = sum(tasks - done for done, tasks in state["rounds"].values())
+    costs = [
+        f"{format_count(max(0, state['history']['tasks_left'] - never_run), 'finished task')} to run again"
+    ]
+    if state["seconds_left"] is not None:
+        costs += [
+            f"about {state['seconds_left']:.0f} s left",
+            f"replication near {state['expected_replication']:.2f}",
+        ]
+    return f"lost {', '.join(lost)}; the job goes on, with {', '.join(costs)}"
+
+
 class JobDisplay:
     """Shows the states that a schedule reports of its job."""
 
@@ -167,6 +181,7 @@ class JobDisplay:
         self._has_plan = False
         self._has_overrun = False
         self._ahead = None
+        self._lost: list[str] = []
 
     def show_plan(self, plan: dict | None) -> None:
         """Shows the plan the first time that there is one."""
@@ -177,6 +192,9 @@ class JobDisplay:
     def show(self, state: dict) -> None:
         """Shows how far the job has come, given its latest published state."""
         self.show_plan(state["plan"])
+        known, self._lost = self._lost, state.get("lost", [])
+        if lost := [name for name in self._lost if name not in known]:
+            self._progress.note(describe_loss(lost, state))
         done, tasks = state["rounds"][str(state["round"])]
         parts = [f"{done}/{tasks} tasks"]
         if state["seconds_left"] is not None:

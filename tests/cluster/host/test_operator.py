@@ -132,5 +132,6 @@ def check_that_a_loss_is_told(cluster):
     Rig.until(lambda: metric(r"job_losses\S*losing") == 1)
     assert metric("job_seconds_left") >= 0
     let_go(cluster)
-    assert running.communicate() and running.returncode == 0
+    said = running.communicate()[1]
+    assert running.returncode == 0 and re.search(r"lost host5; .* to run again, about \d+ s left", said)
     assert began < metric("last_commit_timestamp_seconds") < time.time()
