@@ -81,6 +81,10 @@ def _run(arguments) -> None:
     job = client.submit(etcd, arguments.job, arguments.dataset, options, same_batches=arguments.same_batches)
     client.confirm_submitted(etcd, job)
     was_committed = job.state == records.COMMITTED
+    if job.replaces:
+        Progress().warn(
+            f"a part of the result of job {arguments.job} is lost, so job {job.id} makes it again"
+        )
     if arguments.detach:
         if not arguments.quiet:
             print(f"job {job.id} is {job.state}")
