@@ -72,7 +72,7 @@ The job that reached 1.93 ran on a cluster, which spends its room under the limi
 ## Room for lost hosts
 
 A plan keeps room for 2% of its hosts, rounded, at five times their share of the input for each after the first. Under 75 hosts that changes nothing. At 400 it adds 0.09, and a forecast above about 1.85 gives up machines.
-With the bytes of the exchange of `08b52fe`, seed 2027 is just over that, and gets 369 regions from a second draft. Machines buy little room: those 7% save about 0.03.
+With the bytes of the exchange of `08b52fe`, seed 2027 is just over that, and gets 369 regions from a second draft. With sides and finer sketches it gets 387, at 1.84. Machines buy little room: those 7% save about 0.03.
 
 ## Nodes of different sizes
 
