@@ -41,7 +41,8 @@ as a sketch, and was *lent* whole. *Letters* are blocks of mail, and *tiles* wer
 | [half-depth-exchange](half-depth-exchange.md) | How can regions complete each other's lists in half the bytes? | Send one end of each pair, a few bits at a time, and search in both directions. | Yes, as the next two entries amend it. |
 | [fewer-bytes](fewer-bytes.md) | What is left to save in that exchange? | Shrink the radii at both ends before a point goes whole. | Yes. |
 | [exchange-proof](exchange-proof.md) | Do ranks by side and helpers with light copies keep the exchange exact? | Yes, under the conditions that it lists. A second reading added three. | Yes. Neither is in the product. |
-| [shallow-pairs](shallow-pairs.md) | Can each shallow pair be tested once? | Ranks by side take 14 to 17% off `match`, but add 0.02 to 0.03 to replication. | Not taken. It is kept as patches. |
+| [shallow-pairs](shallow-pairs.md) | Can each shallow pair be tested once? | Ranks by side take 14 to 17% off `match`, but add 0.02 to 0.03 to replication. | Yes. |
+| [sketch-precision](sketch-precision.md) | How can a sketch cost less time and fewer bytes? | Make it finer the likelier it is to survive, balance by sides, and send near duplicates once. `match` takes 0.74 of its time. | Yes. The aim for bytes is probably missed. |
 | [balance](balance.md) | How can regions have equal work without copying an index? | Choose all the borders' rules together. | The method does. It now evens out hosts, and early and late senders are gone. |
 | [even-hosts](even-hosts.md) | How can the rules follow the hosts' real speeds? | Record the measured pace once, and treat it as input. | Yes. |
 | [segments](segments.md) | How can a region be larger than its node's memory? | As several indexes, which a receiver searches in turn. | Yes. |

@@ -65,11 +65,11 @@ In 32 regions a border is smaller than in 12, which may be why the whole job the
 
 ## What is left
 
-- `balance` does not yet use the side to move load, and its model does not know the thin side's saving.
+- [sketch-precision](sketch-precision.md) has what won the bytes back, and how `balance` uses the sides.
 - Two fronts for each plane, one of them masked, would let ranks by depth omit points without splitting a block. It was not tried.
 
 ## How far the patches were tested
 
 - **Depth** passed both crates' tests, `test_exact.py`, `test_forecast.py` and `test_dense_groups.py`, and 282 fuzzed jobs.
-- **Sides** passed the tests of `kestrel-rounds`, but for the comparison of kernels, which was not run. Nor were the Python tests or the fuzzer.
+- **Sides** passed the tests of `kestrel-rounds`, `test_forecast.py`, `test_dense_groups.py` and 74 fuzzed jobs.
   `any_rule.rs` caught each of three planted errors: two thin sides, sketches of rank zero that omit points, and a mask that does not allow for repeats.
