@@ -52,6 +52,7 @@ as a sketch, and was *lent* whole. *Letters* are blocks of mail, and *tiles* wer
 | [settling-early](settling-early.md) | How can a late death cost little? | Store a row as soon as its ball touches no other region. | For regions of one part. Larger ones rely on lent cores and stealing. |
 | [outlier-scores](outlier-scores.md) | Which score survives near-duplicates? | The rarer of a far and a local measure. | Yes. |
 | [frauds-beside-bots](frauds-beside-bots.md) | Why did a fraud beside a bot score last? | A third measure, and no vouching by suspects. | Yes. |
+| [night-to-cards](night-to-cards.md) | Whose points are in a group, and how are late points and repeated ids handled? | Runs and counts in the scores' footers; shards without the repeats. | Yes. |
 | [library](library.md) | How do cosine, queries and arrays fit in? | As a way of reading, as stages of their own, and as a sink for rows. | Yes. |
 
 ## The planner
