@@ -40,7 +40,8 @@ as a sketch, and was *lent* whole. *Letters* are blocks of mail, and *tiles* wer
 | [prior-work](prior-work.md) | What do we take from PkNN and PGBJ? | Search at home first, and bound by bisectors; but give each point its own radius. | Mostly. Support is now pushed, by a rule for each pair of regions. |
 | [half-depth-exchange](half-depth-exchange.md) | How can regions complete each other's lists in half the bytes? | Send one end of each pair, a few bits at a time, and search in both directions. | Yes, as the next two entries amend it. |
 | [fewer-bytes](fewer-bytes.md) | What is left to save in that exchange? | Shrink the radii at both ends before a point goes whole. | Yes. |
-| [exchange-proof](exchange-proof.md) | Do ranks by side and helpers with light copies keep the exchange exact? | Yes, under the conditions that it lists. A second reading added three. | Yes. Neither is in the product. |
+| [exchange-proof](exchange-proof.md) | Do ranks by side and helpers with light copies keep the exchange exact? | Yes, under the conditions that it lists. A second reading added three. | Yes. The next two entries build on it. |
+| [light-copies](light-copies.md) | What does it cost to help a region from a rounded copy? | 17 bytes a point for the copy, and 35 to 38 for its leads. The owner is left 7 to 14% of the work. | Yes. |
 | [shallow-pairs](shallow-pairs.md) | Can each shallow pair be tested once? | Ranks by side take 14 to 17% off `match`, but add 0.02 to 0.03 to replication. | Yes. |
 | [sketch-precision](sketch-precision.md) | How can a sketch cost less time and fewer bytes? | Make it finer the likelier it is to survive, balance by sides, and send near duplicates once. `match` takes 0.74 of its time. | Yes. The aim for bytes is probably missed. |
 | [balance](balance.md) | How can regions have equal work without copying an index? | Choose all the borders' rules together. | The method does. It now evens out hosts, and early and late senders are gone. |
@@ -61,6 +62,7 @@ as a sketch, and was *lent* whole. *Letters* are blocks of mail, and *tiles* wer
 |---|---|---|---|
 | [regions](regions.md) | Where should borders run? | Around dense cores, then along gaps, then between balanced pivots. | The tree and its bounds do. Tiles and the polish are gone. |
 | [forecast](forecast.md) | Can replication be known before any point moves? | Yes, by counting what a few thousand probes would send, given their true neighbours. | Yes. It also has the planner's rule. |
+| [equal-work](equal-work.md) | Can the plan even out the regions, and why was its forecast low? | Charge each region for its own crossings, and keep the probes out of the descent. | By counts and a model. |
 | [balance-or-forecast](balance-or-forecast.md) | Why did 400 machines send 0.27 more than forecast? | About 0.05 for `balance`, and the rest is the forecast's error. | As an estimate. |
 | [one-region-for-each-node](one-region-for-each-node.md) | How is connected data cut for 400 nodes? | By one diagram, whose walls move to where few balls cross. | Yes, but [forecast](forecast.md) replaced its model of bytes. |
 
@@ -100,6 +102,7 @@ as a sketch, and was *lent* whole. *Letters* are blocks of mail, and *tiles* wer
 | [ingest](ingest.md) | What makes an ingest safe to repeat, and even? | A batch is known by its contents, and shards take slots on a ring. | Yes. `verify` has since grown. |
 | [garbage-collection](garbage-collection.md) | How can deletion never lose a file? | It rests on states that cannot be left, and never on a clock. | Yes, as [backup](backup.md) amends it. |
 | [confirmed-holders](confirmed-holders.md) | What if a disk is replaced just before a commit? | The transaction compares every holder's membership. | Yes. |
+| [racks](racks.md) | How do files outlive a rack, and what if a result is lost all the same? | One rule keeps copies in two racks, within copysets of four hosts. A second job makes a lost result again. | Yes. Its figures are arithmetic. |
 | [ray-and-etcd](ray-and-etcd.md) | Why these two, and at what cost? | Calls and consensus are not our idea. A node idles at about 100 MiB. | Yes. |
 | [layout](layout.md) | How is the Python package divided, and what can go? | In layers that a linter holds. Little: `ray start` costs 25 times the memory. | Yes. |
 | [etcd-disks](etcd-disks.md) | What if a member returns with an old disk? | The others commit without it first, or all compare their logs. | Those rules do. Its marks and spare hosts are gone. |
@@ -329,6 +332,8 @@ and [cost-of-the-fixes](cost-of-the-fixes.md) times them all together.
 - [One killed worker could multiply replication, with no file lost](bug-tasks-left-their-state.md)
 - [On fewer than 20 hosts, the plan kept too little room for the loss of one](bug-too-little-room-for-a-host.md)
 - [Small regions crowded on some hosts, so losing one cost more than the plan had room for](bug-small-regions-crowded-on-a-host.md)
+- [Past 1,536 regions, most got no points](bug-many-regions-left-empty.md)
+- [One probe could cut every region into segments](bug-one-probe-made-segments.md)
 - [Points that tied on a cut all went to one segment](bug-uneven-segments.md)
 
 ### Hangs, outages, crashes and false refusals
