@@ -123,7 +123,7 @@ def add_ranking_options(parser: argparse.ArgumentParser) -> None:
         "--batch",
         action="append",
         metavar="NAME",
-        help="only those of this batch, or of all that match a pattern such as 2026-03-30*; repeat it for more",
+        help="only those of this batch, or of all that match a pattern such as `2026-03-30*`; repeat it for more",
     )
     add(
         "--where",
