@@ -82,7 +82,7 @@ def find_repeat(
                 yield owner, keys, hashes(keys)
 
     # Different keys may share a hash, so the keys of those that repeat are read again.
-    for suspects in _repeated((hashed for *_, hashed in runs()), count, scratch):
+    for suspects in repeated_numbers((hashed for *_, hashed in runs()), count, scratch):
         owners = {}
         for owner, keys, hashed in runs():
             for key in texts(keys.take(np.flatnonzero(np.isin(hashed, suspects)))):
@@ -92,7 +92,7 @@ def find_repeat(
     return None
 
 
-def _repeated(runs: Iterable[np.ndarray], count: int, scratch: Path | None) -> Iterator[np.ndarray]:
+def repeated_numbers(runs: Iterable[np.ndarray], count: int, scratch: Path | None) -> Iterator[np.ndarray]:
     """The numbers that appear more than once, some at a time."""
     parts = min(_FILES_MAX, 1 + count // HASHES_AT_ONCE)
     edges = np.arange(1, parts, dtype=np.uint64) * np.uint64((2**64 - 1) // parts)

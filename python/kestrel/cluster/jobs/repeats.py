@@ -73,7 +73,7 @@ class Repeats:
             return in_parallel(lambda place: self._piece(*place), files, _FILES_AT_ONCE)
 
         def suspects(scratch: Path) -> np.ndarray:
-            runs = keys._repeated(
+            runs = keys.repeated_numbers(
                 (piece.numbers for piece in read()), sum(batch.points for batch in batches), scratch
             )
             return np.fromiter(
