@@ -112,8 +112,8 @@ The later stages have no peak left: after those loops, no function is 0.8% of a 
 | Dense 1.8M, 12, with row numbers for ids | 28.9 to 21.2 | 66.6 to 59.7 | 1.236 to 1.194 |
 | Dense 1.8M, 64 | 47.4 to 34.1 | 100.8 to 88.8 | 2.269 to 2.187 |
 
-One more pair on `ledger`, run one after the other with only the newer build under `perf`, showed no gain: 114.3 and 113.8. We put that down to the machine, but did not repeat it.
-`cards` and `habits` took the same time as before, when the codec had yet to change. AVX-512 was not timed.
+One more pair on `ledger`, run one after the other with only the newer build under `perf`, showed no gain: 114.3 and 113.8. A second pair in turn gave 123.0 and 111.4, with `match` at 0.82.
+With AVX-512, `ledger` 3M in 32 regions went from 121.9 to 108.1. In four pairs at 2M points, `cards` took 0.99 to 1.07 of its time, and `habits` 0.99 to 1.06, with a replication of 0.99.
 
 At the full load `match` is 68% of the time, so we *estimate* 0.81 there, and about 0.85 for `ledger` 20M. The last row has as many sketches a point as the full load, and its passes send 6% less.
 With what `balance` no longer adds, we *estimate* 196 bytes a point, or 1.88. The forecast was 1.2% low on `encoder`, and 1.6% high in the last row. It does not know of near duplicates.
