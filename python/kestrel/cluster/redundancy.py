@@ -6,7 +6,7 @@ The rule itself is the scheduler's, in `crates/scheduler/src/redundancy.rs`. Thi
 from __future__ import annotations
 
 import random
-from collections.abc import Collection, Iterable
+from collections.abc import Callable, Collection, Iterable
 from typing import NamedTuple
 
 from kestrel import _native
@@ -58,6 +58,16 @@ class Redundancy(NamedTuple):
         targets = self.targets(holders, random.Random(seed).sample(sorted(candidates), len(candidates)))
         best, rest = targets[:_BEST_TARGETS_TRIED], targets[_BEST_TARGETS_TRIED:]
         return best + random.sample(rest, min(len(rest), 1))
+
+    def fill(self, candidates: Iterable[Member], give: Callable[[Member], bool]) -> list[Member]:
+        """Offers a copy to the best of the candidates in turn, until enough have taken it. Returns those that have."""
+        holders: list[Member] = []
+        untried = list(candidates)
+        while not self.is_met(holders) and (targets := self.targets(holders, untried)):
+            untried.remove(targets[0])
+            if give(targets[0]):
+                holders.append(targets[0])
+        return holders
 
     def next_holder(self, holders: Iterable[Member]) -> str:
         """What a file on these nodes lacks, for a message: "second host", "third host" or "host of a second rack"."""

@@ -1,5 +1,6 @@
 """Every id or key that several batches share, and the shards that a job with `--on-repeat first` reads in their place."""
 
+import contextlib
 import itertools
 from collections import defaultdict
 from collections.abc import Callable, Iterator, Sequence
@@ -15,12 +16,14 @@ from kestrel.cluster import membership
 from kestrel.cluster.catalog.manifest import Batch, DurableFile, Shard, Snapshot, is_shard
 from kestrel.cluster.context import Context
 from kestrel.cluster.jobs.repeated_keys import BatchReader
+from kestrel.cluster.redundancy import Redundancy
 from kestrel.cluster.storage.reading import SealedFolder
 from kestrel.core.parallel import in_parallel
 from kestrel.core.text import texts
 from kestrel.errors import JobFailedError, UnavailableError
 from kestrel.io import inputs, keys
 from kestrel.results.id_set import IdSet
+from kestrel.runtime.member import Member
 
 #: A job leaves out no more rows than this. Its report lists them, and must fit in one request to etcd.
 REPEATS_MAX = 20_000
@@ -154,20 +157,15 @@ class Repeats:
         return replace(snapshot, batches=batches, shards=[shard for shard, _ in outcomes if shard]), notes
 
     def _store(self, folder: str, file: DurableFile, data: bytes) -> DurableFile:
-        """Puts `data` on as many hosts as `file` has, and on the same nodes if they take it."""
-        members, client, holders = (
-            membership.members(self._context.etcd),
-            self._context.config.store_client(),
-            {},
-        )
-        for node in sorted(members, key=lambda node: node not in file.nodes):
-            if members[node].host in holders:
-                continue
-            try:
-                stored = client.put(members[node].peer, file.path(folder), data)
-            except _native.StoreError:
-                continue
-            holders[members[node].host] = node
-            if len(holders) == len(file.nodes):
-                return file._replace(size=len(data), checksum=stored.checksum, nodes=tuple(holders.values()))
+        """Puts `data` on enough hosts and racks, and on the nodes of `file` if they take it."""
+        members, client = membership.members(self._context.etcd).values(), self._context.config.store_client()
+        redundancy, checksums = Redundancy.of(members), {}
+
+        def give(member: Member) -> bool:
+            with contextlib.suppress(_native.StoreError):
+                checksums[member.name] = client.put(member.peer, file.path(folder), data).checksum
+            return member.name in checksums
+
+        if redundancy.is_met(redundancy.fill(sorted(members, key=lambda m: m.name not in file.nodes), give)):
+            return file._replace(size=len(data), checksum=min(checksums.values()), nodes=tuple(checksums))
         raise UnavailableError("too few hosts can store a shard without its repeats")
