@@ -24,8 +24,8 @@ OPTIONS = {
     for action in parser._actions
     if action.option_strings and action.nargs != 0
 }
-LISTS = {"--keep", "--where", "--queries", "--host", "--only", "--set", "--etcd", "--without"}
-LISTS |= {"kestrel outliers --batch", "kestrel report --batch"}
+LISTS = {"--keep", "--where", "--exclude", "--queries", "--only", "--set", "--etcd", "--without"}
+LISTS |= {"kestrel init --host", "kestrel outliers --batch", "kestrel report --batch"}
 
 
 def parse(parser, action, *values):
@@ -42,7 +42,7 @@ def parse(parser, action, *values):
 @pytest.mark.parametrize("name", OPTIONS)
 def test_no_option_of_any_command_loses_a_value(name, capsys):
     parser, action = OPTIONS[name]
-    values = list(action.choices or ["2", "3"])[:2]
+    values = ["2/4", "3/4"] if name.endswith("--slice") else list(action.choices or ["2", "3"])[:2]
     first, second = (parse(parser, action, value) for value in values)
     if LISTS & {name, name.split()[-1]} or isinstance(first, list):
         assert isinstance(first, list) and parse(parser, action, *values) == first + second
