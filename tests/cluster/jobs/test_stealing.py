@@ -80,6 +80,13 @@ def test_a_node_that_dies_after_thefts_costs_only_time(run, failpoints, stage):
     assert run(f"dies-{stage}")["faults"]
 
 
+@pytest.mark.parametrize("stage", ["send", "join", "finish"])
+def test_a_node_that_dies_after_thefts_with_whole_copies_costs_only_time(run, failpoints, stage):
+    failpoints.arm(f"task.{stage}.end", "crash")
+    report = run(f"whole-dies-{stage}", limit=WHOLE_COPIES)
+    assert report["faults"] and report["kinds"]["index"]["copied_bytes"] > 0
+
+
 def test_regions_of_several_segments_stay_on_their_owners_and_survive_a_kill(run, failpoints):
     failpoints.arm("task.measure.end", "crash")
     report = run("segments", layout=("--segments=3", "--parts=1"))

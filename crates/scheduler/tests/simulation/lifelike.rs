@@ -5,9 +5,9 @@ use kestrel_task::{Kind, Stage};
 use rayon::prelude::*;
 
 use crate::faults::{self, Fault, Trouble};
-use crate::light::{replication_but_for_scouts, scouts_bytes};
+use crate::light::{governed_replication, replication_but_for_scouts, scouts_bytes};
 use crate::machines::number;
-use crate::model::{Dice, Model, PARTED_REPLICATION};
+use crate::model::{Dice, EITHER_COPY, Model, PARTED_REPLICATION};
 use crate::parts::{connected, moved_bytes};
 use crate::world::World;
 use crate::{check_seeds, forever};
@@ -111,11 +111,17 @@ fn with_room_for_two_losses() -> Model {
 }
 
 /// The most that the job comes to, if one node meets `first` as one of a few stages begins, and another `second`.
-fn most_after(first: Trouble, second: Option<Trouble>, measure: fn(&Report) -> f64) -> f64 {
-    let model = with_room_for_two_losses();
+fn most_after(
+    vary: fn(Model) -> Model,
+    first: Trouble,
+    second: Option<Trouble>,
+    measure: fn(&Report) -> f64,
+) -> f64 {
+    let model = vary(with_room_for_two_losses());
     let run = |faults: &[Fault]| World::lifelike(&model, 1, 0).run(faults).unwrap();
     let mut starts = stage_starts(&model, &run(&[]));
-    starts.retain(|(stage, _)| [Stage::Sketch, Stage::Complete, Stage::Resolve].contains(stage));
+    let struck = [Stage::Sketch, Stage::Complete, Stage::Resolve, Stage::Send, Stage::Join];
+    starts.retain(|(stage, _)| struck.contains(stage));
     let replication = |(_, start): (Stage, f64)| {
         let second = second.map(|trouble| Fault { start: start + 3.0, ..forever(trouble, 4) });
         let first = Fault { start: start + 0.1, ..forever(first, 1) };
@@ -128,22 +134,30 @@ fn most_after(first: Trouble, second: Option<Trouble>, measure: fn(&Report) -> f
 #[test]
 fn a_limit_with_room_for_two_losses_holds_when_the_nodes_are_only_half_dead() {
     use Trouble::{Destroy, FullDisk, Slow, WorkerHangs};
-    for (first, second) in [(FullDisk, WorkerHangs), (WorkerHangs, Destroy), (Slow, FullDisk)] {
-        let most = most_after(first, Some(second), replication_but_for_scouts);
-        assert!(most < 2.3, "{most} after {first:?} and {second:?}");
+    for vary in EITHER_COPY {
+        for (first, second) in [(FullDisk, WorkerHangs), (WorkerHangs, Destroy), (Slow, FullDisk)] {
+            let most = most_after(vary, first, Some(second), governed_replication);
+            assert!(most < 2.3, "{most} after {first:?} and {second:?}");
+        }
     }
 }
 
 #[test]
 fn the_helpers_of_a_recovery_leave_room_for_the_next_loss() {
-    let most = most_after(Trouble::Destroy, None, |report| report.replication);
-    assert!(most < 2.3 - PARTED_REPLICATION / 6.0, "{most}");
+    for vary in EITHER_COPY {
+        for trouble in [Trouble::Destroy, Trouble::Kill] {
+            let most = most_after(vary, trouble, None, |report| report.replication);
+            assert!(most < 2.3 - PARTED_REPLICATION / 6.0, "{most} after {trouble:?}");
+        }
+    }
 }
 
 #[test]
 fn no_state_is_copied_from_a_node_whose_worker_died_just_before_it() {
-    let most = most_after(Trouble::Kill, None, replication_but_for_scouts);
-    assert!(most < PARTED_REPLICATION * (1.0 + 1.0 / 6.0), "{most}");
+    for vary in EITHER_COPY {
+        let most = most_after(vary, Trouble::Kill, None, replication_but_for_scouts);
+        assert!(most < PARTED_REPLICATION * (1.0 + 1.0 / 6.0), "{most}");
+    }
 }
 
 /// A known issue that no schedule can mend. Two thirds of the hosts lose all that they have fetched and written, so

@@ -6,8 +6,8 @@ use rayon::prelude::*;
 
 use crate::faults::{self, Fault, Trouble};
 use crate::forever;
-use crate::light::replication_but_for_scouts;
-use crate::model::{Dice, Model, PARTED_REPLICATION};
+use crate::light::governed_replication;
+use crate::model::{Dice, EITHER_COPY, Model, PARTED_REPLICATION};
 use crate::parts::{connected, moved_bytes};
 use crate::world::World;
 
@@ -21,31 +21,35 @@ fn misjudged(limit: f64, forecast_errors: [f64; 2]) -> Model {
 
 #[test]
 fn no_order_of_faults_makes_an_optional_copy_pass_the_limit() {
-    let optional_copies = |seed| {
-        let mut dice = Dice(seed);
-        let errors = [dice.between(0.6, 1.5), dice.between(0.93, 1.1)];
-        let mut model = misjudged(dice.between(1.7, 2.2), errors);
-        model.hardness = 6.0;
-        let mut world = World::new(&model, 1 + dice.below(2), seed);
-        let _ = world.run(&faults::draw(&mut dice, 24, false));
-        world.optional_copies
-    };
-    let tested = (0..60u64).into_par_iter().map(optional_copies).filter(|count| *count > 0).count();
-    println!("{tested} jobs made optional copies under their limit");
-    assert!(tested >= 15);
+    for vary in EITHER_COPY {
+        let optional_copies = |seed| {
+            let mut dice = Dice(seed);
+            let errors = [dice.between(0.6, 1.5), dice.between(0.93, 1.1)];
+            let mut model = vary(misjudged(dice.between(1.7, 2.2), errors));
+            model.hardness = 6.0;
+            let mut world = World::new(&model, 1 + dice.below(2), seed);
+            let _ = world.run(&faults::draw(&mut dice, 24, false));
+            world.optional_copies
+        };
+        let tested = (0..60u64).into_par_iter().map(optional_copies).filter(|count| *count > 0).count();
+        println!("{tested} jobs made optional copies under their limit");
+        assert!(tested >= 15);
+    }
 }
 
 #[test]
 fn thefts_leave_room_for_the_loss_of_a_host_whenever_it_comes() {
-    let cases =
-        [1.8, 1.9, 2.0].into_iter().flat_map(|limit| [4.0, 9.0, 14.0, 19.0].map(|start| (limit, start)));
-    Vec::from_iter(cases).into_par_iter().for_each(|(limit, start)| {
-        let mut model = misjudged(limit, [0.8, 0.95]);
-        model.hardness = 6.0;
-        let report =
-            World::new(&model, 1, 0).run(&[Fault { start, ..forever(Trouble::Destroy, 3) }]).unwrap();
-        assert!(report.replication < limit, "{} for a loss at {start} s", report.replication);
-    });
+    for vary in EITHER_COPY {
+        let cases =
+            [1.8, 1.9, 2.0].into_iter().flat_map(|limit| [4.0, 9.0, 14.0, 19.0].map(|start| (limit, start)));
+        Vec::from_iter(cases).into_par_iter().for_each(|(limit, start)| {
+            let mut model = vary(misjudged(limit, [0.8, 0.95]));
+            model.hardness = 6.0;
+            let report =
+                World::new(&model, 1, 0).run(&[Fault { start, ..forever(Trouble::Destroy, 3) }]).unwrap();
+            assert!(report.replication < limit, "{} for a loss at {start} s", report.replication);
+        });
+    }
 }
 
 #[test]
@@ -158,42 +162,54 @@ fn with_idle_nodes(parts: u32, limit: f64) -> Model {
 
 #[test]
 fn the_long_lists_that_a_helper_will_send_back_count_before_any_is_written() {
-    let steals = |(k, limit): &(usize, f64)| {
-        let report = World::new(&with_idle_nodes(4, *limit).with_k(*k), 1, 0).run(&[]).unwrap();
-        assert!(report.replication < *limit, "{} for k = {k}, under a limit of {limit}", report.replication);
-        moved_bytes(&report) > 0
-    };
-    let cases = Vec::from_iter([100, 400].into_iter().flat_map(|k| [4.5, 6.0, 40.0].map(|limit| (k, limit))));
-    assert!(cases.into_par_iter().filter(steals).count() >= 2);
+    for vary in EITHER_COPY {
+        let steals = |(k, limit): &(usize, f64)| {
+            let report = World::new(&vary(with_idle_nodes(4, *limit)).with_k(*k), 1, 0).run(&[]).unwrap();
+            assert!(
+                report.replication < *limit,
+                "{} for k = {k}, under a limit of {limit}",
+                report.replication
+            );
+            moved_bytes(&report) > 0
+        };
+        let cases =
+            Vec::from_iter([100, 400].into_iter().flat_map(|k| [4.5, 6.0, 40.0].map(|limit| (k, limit))));
+        assert!(cases.into_par_iter().filter(steals).count() >= 2);
+    }
 }
 
 #[test]
 fn a_job_of_fixed_regions_steals_only_as_far_as_its_limit_allows() {
-    let steals = |(parts, limit): &(u32, f64)| {
-        let mut model = with_idle_nodes(*parts, *limit);
-        model.spec.regions = Some(2);
-        let report = World::new(&model, 1, 0).run(&[]).unwrap();
-        assert!(report.replication < *limit, "{} under a limit of {limit}", report.replication);
-        moved_bytes(&report) > 0
-    };
-    let cases = Vec::from_iter([2, 8].into_iter().flat_map(|parts| [2.0, 4.5].map(|limit| (parts, limit))));
-    assert!(cases.into_par_iter().filter(steals).count() >= 2);
+    for vary in EITHER_COPY {
+        let steals = |(parts, limit): &(u32, f64)| {
+            let mut model = vary(with_idle_nodes(*parts, *limit));
+            model.spec.regions = Some(2);
+            let report = World::new(&model, 1, 0).run(&[]).unwrap();
+            assert!(report.replication < *limit, "{} under a limit of {limit}", report.replication);
+            moved_bytes(&report) > 0
+        };
+        let cases =
+            Vec::from_iter([2, 8].into_iter().flat_map(|parts| [2.0, 4.5].map(|limit| (parts, limit))));
+        assert!(cases.into_par_iter().filter(steals).count() >= 2);
+    }
 }
 
 #[test]
 fn a_cut_link_costs_a_job_of_fixed_regions_no_more_than_making_both_again() {
-    let troubles = [Trouble::Deaf, Trouble::Mute, Trouble::OneLink];
-    let cases = troubles.into_iter().flat_map(|trouble| (0..6).map(move |node| (trouble, node)));
-    let replication = |(trouble, node)| {
-        let mut model = with_idle_nodes(8, 2.0);
-        model.spec.regions = Some(2);
-        let mut world = World::lifelike(&model, 1, 0);
-        world.fault_round = 2;
-        // If both regions are lost, time comes first.
-        replication_but_for_scouts(&world.run(&[forever(trouble, node)]).unwrap())
-    };
-    let most = Vec::from_iter(cases).into_par_iter().map(replication).reduce(|| 0.0, f64::max);
-    assert!(most < 2.0 * PARTED_REPLICATION, "{most}");
+    for vary in EITHER_COPY {
+        let troubles = [Trouble::Deaf, Trouble::Mute, Trouble::OneLink];
+        let cases = troubles.into_iter().flat_map(|trouble| (0..6).map(move |node| (trouble, node)));
+        let replication = |(trouble, node)| {
+            let mut model = vary(with_idle_nodes(8, 2.0));
+            model.spec.regions = Some(2);
+            let mut world = World::lifelike(&model, 1, 0);
+            world.fault_round = 2;
+            // If both regions are lost, time comes first.
+            governed_replication(&world.run(&[forever(trouble, node)]).unwrap())
+        };
+        let most = Vec::from_iter(cases).into_par_iter().map(replication).reduce(|| 0.0, f64::max);
+        assert!(most < 2.0 * PARTED_REPLICATION, "{most}");
+    }
 }
 
 #[test]

@@ -8,8 +8,8 @@ use std::hash::{DefaultHasher, Hash, Hasher};
 
 use kestrel_scheduler::protocol::Assignment;
 use kestrel_task::{
-    Class, Dependencies, FileId, Forecast, Graph, Input, JobSpec, Kind, PlanSummary, Revision, Stage, TaskId,
-    TaskOutput, Width,
+    Class, Dependencies, Exchange, FileId, Forecast, Graph, Input, JobSpec, Kind, PlanSummary, Revision,
+    Stage, TaskId, TaskOutput, Width,
 };
 
 use crate::light;
@@ -17,6 +17,9 @@ use crate::record::Record;
 
 /// The replication that a job with parts has, undisturbed.
 pub const PARTED_REPLICATION: f64 = 1.6;
+
+/// Each makes a job of one segment into one whose helpers have light copies, or whole ones.
+pub const EITHER_COPY: [fn(Model) -> Model; 2] = [|model| model, Model::with_direct_exchange];
 
 pub fn hash(value: impl Hash) -> u64 {
     let mut hasher = DefaultHasher::new();
@@ -55,6 +58,7 @@ pub struct Model {
     pub regions: u32,
     segments: u32,
     parts: u32,
+    exchange: Exchange,
     pub graph: Graph,
     /// How many times longer than usual each region takes.
     pub hardness: f64,
@@ -137,6 +141,7 @@ impl Model {
             regions,
             segments,
             parts,
+            exchange: Exchange::Sketch,
             hardness: 1.0,
             surprises: BTreeMap::new(),
             has_uneven_parts: false,
@@ -166,6 +171,23 @@ impl Model {
         model
     }
 
+    /// The same job by the direct exchange, whose helpers need whole copies of an index.
+    pub fn with_direct_exchange(mut self) -> Model {
+        self.exchange = Exchange::Direct;
+        self.replanned()
+    }
+
+    fn replanned(mut self) -> Model {
+        (self.graph, self.truth) = (Graph::new(&self.spec, Some(&self.plan())), BTreeMap::new());
+        self.run();
+        // As in `with_segments`, a job that is left with no rows is drawn again.
+        if self.rows().next().is_some() {
+            self
+        } else {
+            Model { seed: self.seed + (1 << 40), ..self }.replanned()
+        }
+    }
+
     /// The same job, with lists of another length. It has the sizes of `k` = 20 until then.
     pub fn with_k(mut self, k: usize) -> Model {
         (self.spec.k, self.truth) = (k, BTreeMap::new());
@@ -178,9 +200,7 @@ impl Model {
         let points = self.spec.points / u64::from(self.spec.shards) * u64::from(first_shard);
         self.spec.queries = Some(kestrel_task::QuerySet { rows: self.spec.points - points, first_shard });
         self.spec.points = points;
-        (self.graph, self.truth) = (Graph::new(&self.spec, Some(&self.plan())), BTreeMap::new());
-        self.run();
-        self
+        self.replanned()
     }
 
     /// The same job, with files of the sizes that so many points give.
@@ -495,7 +515,8 @@ impl Model {
         if let Some(id) = wanted.iter().filter(|kind| kind.scores().is_some()).find_map(written) {
             // One row in each file, and all the others in the first.
             let is_first = self.rows().next() == Some(id);
-            output.rows = if is_first { self.spec.points + 1 - self.rows().count() as u64 } else { 1 };
+            let rows = self.spec.queries.map_or(self.spec.points, |queries| queries.rows);
+            output.rows = if is_first { rows + 1 - self.rows().count() as u64 } else { 1 };
             output.digest = [hash(id), 0];
         }
         if self.graph.spec(task.stage).outputs.contains(&Kind::Plan) {
@@ -546,7 +567,7 @@ impl Model {
         PlanSummary {
             chosen: Forecast {
                 layout: kestrel_task::Layout {
-                    exchange: kestrel_task::Exchange::Sketch,
+                    exchange: self.exchange,
                     regions: self.regions,
                     segments: self.segments,
                     parts: self.parts,

@@ -6,7 +6,7 @@ use rayon::prelude::*;
 
 use crate::faults::{self, Fault, Trouble};
 use crate::machines::number;
-use crate::model::{Dice, Model, PARTED_REPLICATION};
+use crate::model::{Dice, EITHER_COPY, Model, PARTED_REPLICATION};
 use crate::world::World;
 use crate::{check_seeds, forever};
 
@@ -107,6 +107,22 @@ fn simulate_segments(seed: u64, segments: u32, vary: fn(Model) -> Model) -> bool
 #[test]
 fn random_faults_during_thefts_and_rebuilding_break_no_promise() {
     check_seeds(simulate);
+}
+
+#[test]
+fn random_faults_among_helpers_with_whole_copies_break_no_promise() {
+    check_seeds(|seed| simulate_segments(seed, 1, Model::with_direct_exchange));
+}
+
+#[test]
+fn random_faults_among_the_helpers_of_queries_break_no_promise() {
+    fn with_queries(model: Model) -> Model {
+        match model.spec.shards / 2 {
+            0 => model,
+            first_shard => model.with_queries(first_shard),
+        }
+    }
+    check_seeds(|seed| simulate_segments(seed, 1, with_queries));
 }
 
 #[test]
@@ -218,20 +234,22 @@ fn an_even_job_keeps_its_nodes_busy_and_its_disks_small_and_steals_little() {
 
 #[test]
 fn idle_nodes_take_over_the_parts_of_a_late_region_only_as_far_as_the_limit_allows() {
-    let limits = [Some(PARTED_REPLICATION + 0.01), Some(1.9), None];
-    let reports: Vec<_> = limits
-        .into_par_iter()
-        .map(|limit| {
-            let mut model = connected(24, limit);
-            model.surprises.insert(7, 3.0);
-            run(&model, 0, &[])
-        })
-        .collect();
-    let [tight, some, free] = &reports[..] else { unreachable!() };
-    assert_eq!(moved_bytes(tight), 0);
-    assert!(some.replication < 1.9 && some.seconds < 0.8 * tight.seconds);
-    assert!(free.seconds < 0.7 * tight.seconds);
-    assert!(reports.iter().all(|report| report.digest == tight.digest && report.tasks_redone == 0));
+    for vary in EITHER_COPY {
+        let limits = [Some(PARTED_REPLICATION + 0.01), Some(1.9), None];
+        let reports: Vec<_> = limits
+            .into_par_iter()
+            .map(|limit| {
+                let mut model = vary(connected(24, limit));
+                model.surprises.insert(7, 3.0);
+                run(&model, 0, &[])
+            })
+            .collect();
+        let [tight, some, free] = &reports[..] else { unreachable!() };
+        assert_eq!(moved_bytes(tight), 0);
+        assert!(some.replication < 1.9 && some.seconds < 0.8 * tight.seconds);
+        assert!(free.seconds < 0.7 * tight.seconds);
+        assert!(reports.iter().all(|report| report.digest == tight.digest && report.tasks_redone == 0));
+    }
 }
 
 #[test]
@@ -258,22 +276,26 @@ fn the_part_with_most_input_starts_first() {
 
 #[test]
 fn many_nodes_rebuild_a_lost_region_and_repeat_nothing_that_the_living_have_done() {
-    for limit in [None, Some(2.0)] {
-        let model = connected(24, limit);
-        let (calm, report) =
-            rayon::join(|| run(&model, 0, &[]), || run(&model, 3, &[forever(Trouble::Destroy, 5)]));
-        let lost_at = report.faults[0].time;
-        let done = || report.timeline.iter().filter(|span| span.ending == Ending::Done);
-        let kept: Vec<_> =
-            done().filter(|span| span.end < lost_at && span.node != "n5").map(|span| span.task).collect();
-        let late = || done().filter(|span| span.start >= lost_at);
-        let repeated: Vec<_> = late().map(|span| span.task).filter(|task| kept.contains(task)).collect();
-        assert_eq!(repeated, []);
-        let parts = late().filter(|span| model.graph.spec(span.task.stage).width == Width::Parts);
-        let builders: std::collections::BTreeSet<_> = parts.map(|span| &span.node).collect();
-        assert!(builders.len() >= 4, "{builders:?}");
-        assert!(report.seconds < 1.45 * calm.seconds && limit.is_none_or(|limit| report.replication < limit));
-        assert_eq!(report.digest, calm.digest);
+    for vary in EITHER_COPY {
+        for limit in [None, Some(2.0)] {
+            let model = vary(connected(24, limit));
+            let (calm, report) =
+                rayon::join(|| run(&model, 0, &[]), || run(&model, 3, &[forever(Trouble::Destroy, 5)]));
+            let lost_at = report.faults[0].time;
+            let done = || report.timeline.iter().filter(|span| span.ending == Ending::Done);
+            let kept: Vec<_> =
+                done().filter(|span| span.end < lost_at && span.node != "n5").map(|span| span.task).collect();
+            let late = || done().filter(|span| span.start >= lost_at);
+            let repeated: Vec<_> = late().map(|span| span.task).filter(|task| kept.contains(task)).collect();
+            assert_eq!(repeated, []);
+            let parts = late().filter(|span| model.graph.spec(span.task.stage).width == Width::Parts);
+            let builders: std::collections::BTreeSet<_> = parts.map(|span| &span.node).collect();
+            assert!(builders.len() >= 4, "{builders:?}");
+            assert!(
+                report.seconds < 1.45 * calm.seconds && limit.is_none_or(|limit| report.replication < limit)
+            );
+            assert_eq!(report.digest, calm.digest);
+        }
     }
 }
 

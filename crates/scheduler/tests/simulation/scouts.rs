@@ -90,6 +90,25 @@ fn the_limit_holds_through_one_loss_and_after_a_second_time_comes_first() {
     assert!(two.replication > limit && two.warning.is_some());
 }
 
+/// The schedule itself says which copies come before the limit, and `World` does not check those.
+#[test]
+fn no_single_fault_lets_scouts_take_a_job_over_its_limit() {
+    use Trouble::{Deaf, Destroy, FullDisk, Kill, Mute, OneLink, Slow, WorkerHangs};
+    let limit = PARTED_REPLICATION * (1.0 + 1.0 / 12.0) + 0.02;
+    let model = uneven(Some(limit));
+    let calm = run(&model, &[]);
+    [Stage::Sketch, Stage::Refine, Stage::Answer].into_par_iter().for_each(|stage| {
+        for trouble in [Destroy, Kill, WorkerHangs, FullDisk, Slow, Deaf, Mute, OneLink] {
+            let report = run(&model, &[Fault { trouble, ..loss_at(&calm, stage, 2) }]);
+            assert!(
+                report.replication < limit || scouts_bytes(&report) == 0,
+                "{} after {trouble:?} in {stage:?}",
+                report.replication
+            );
+        }
+    });
+}
+
 #[test]
 fn leads_that_outlive_their_owner_are_not_found_again() {
     let model = uneven(None);
