@@ -182,9 +182,56 @@ and each sketch is in line with an entry and its centre, with that entry on the 
 | Without `U` | 0 |
 
 So the test does not reach the last margin, which rests on the proof alone. At first it did not catch `e + E` without `U` either: that takes an error which is far longer than both the radius and `E`.
-Theorem 2 has no code yet, and was only read.
 
-[shallow-pairs](shallow-pairs.md) has what became of part 1.
+[shallow-pairs](shallow-pairs.md) has what became of part 1, and [light-copies](light-copies.md) of parts 2 and 3.
+Theorem 2's code is `exchange/matching.rs`, and `tests/protocol/scouts.rs` compares its bytes with and without leads.
+
+## What a reading of the code found
+
+Someone who had written none of it read the code against these conditions. The reading also took in the new codecs, the product of bytes, first limits, `Index` and the radius search.
+**It found no lost or doubled neighbour, and no task that writes other bytes.**
+
+| Condition | What keeps it |
+|---|---|
+| S1 | `balance` and `agree` each make one rule for a border, and give the other region its reverse. A border without support has no thin side, but there every sent point is long. |
+| S2, S6 | `Receiver::search` omits nothing for a long sketch, nor in the two searches that follow an overflow. |
+| S3, S4 | There is no thinned index. A mask hides entries of the whole one, and an entry stands for all its copies. |
+| S5 | `Receiver::omitted` looks only at the border's ranks and the size of the index. |
+| L1, L7 | `Index::light` takes its entries from the owner's repeats, and fits each frame anew. |
+| L2 | `write_rounded` measures the error through the function that decodes. |
+| L3 | A scout is the owner's own `Receiver`, with the same omissions and cap. |
+| L4, L5 | Leads are one sealed message for a whole part. An attempt is always told where its sketches lie, so without leads it searches. Leads that are named and cannot be read fail it. |
+| L6 | Regions of several segments have no scouts. |
+| L8 | `read_lists` takes only lists that ascend, `Shortlists::unpack` only first copies, and the filter ranks whatever came as leads. |
+
+Four places looked wrong at first, and are not.
+
+- **A scout that cuts a crowd may drop one of the k nearest centres.** Its horizon could then lie beyond what it has searched. But in that case all of the crowd are leads, so the entry is marked.
+- **A scout's tally of crowds is not the owner's,** so it can give up a shortlist that the owner would keep. That is only a mark, and the owner counts again.
+- **With the blur, a query's error can reach 40,000 steps,** which no 16-bit number holds. The sieve takes it as a float, and passes everything once its square is too large.
+- **The product's reach is a guess.** The answer is cut at the last reach, and the tree searches again for any list that is then short.
+
+The first fuzzer below draws ties, repeats, near-duplicates, roundings that conspire, outliers, scales from 10⁻⁴⁵ to 10³⁸, k near n, and 1 to 4,096 dimensions. It ran on AVX-512, AVX2 and the portable kernel. NEON was not run.
+
+| What was compared with brute force | Cases | Wrong |
+|---|---|---|
+| `Index.search`, `Index.within` and `knn`, in float32 and float64 | 379 | 0 |
+| Jobs of such points with scouts forced | 295 | 0 |
+| Jobs of points aimed at the exchange's bounds, with scouts forced and without | 142 and 185 | 0 |
+
+**The fault tests had lost some strictness,** which is now back.
+
+- The simulation knew only the sketch exchange. Once that had scouts, nearly every test of helpers and of the limit stopped trying whole copies. Ten now run the direct exchange too, and random faults strike that and jobs of queries.
+  A schedule that lets whole copies pass the limit after two losses fails one of them, at 4.63.
+- Two tests left out the scouts' bytes in all their 27 cases, though a second node lost its index in only 4. They now count them in the others.
+- The schedule itself says which copies come before the limit, and the simulation does not check those. So a new test strikes one node in eight ways. It fails, at 1.89 against 1.75, if time comes first after one loss.
+
+Four things remain.
+
+- One mute node can have a healthy node's region rebuilt too, and that counts as a second loss. A job of two regions then comes to 3.43, of which scouts are 0.93.
+- From about 320 regions on, time comes first after the very first loss, since the scouts should cost under 1% of the bytes. A job that close to its limit can pass it.
+- The promise check aims no fault at `lighten` or at a scout. The simulation and `tests/cluster/jobs/test_stealing.py` do.
+- `the_step_that_finds_a_new_owner_leaves_room_for_the_next_loss` runs only with scouts. With the direct exchange its seed 7 leaves room for 0.469, where it asks for 0.48. It does so at 1da1126 too, before there were scouts, and the cause is not known.
 
 ## What is not proved
 
