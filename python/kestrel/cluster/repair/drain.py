@@ -235,6 +235,6 @@ def _staying(etcd: Etcd, node: str) -> tuple[_Members, Redundancy]:
             "two" if redundancy.copies == 2 else "three",
         )
         raise _TooFewHosts(
-            f"without {node}, no {lacking} is up, and {copies} copies need {redundancy}; add one first"
+            f"without {node}, no {lacking} is up, and {copies} copies need {redundancy}; add a host first"
         )
     return staying, redundancy
