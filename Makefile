@@ -17,6 +17,9 @@ SEED_TESTS := tests/faults/test_seeds.py
 UPGRADE_TESTS := tests/cluster/etcd/test_etcd_versions.py
 # With `--jobs`, work that has no time limit takes what the other tests leave, on any core.
 SPARE_TIME := chrt --idle 0
+CARGO_TEST := cargo test --quiet --release --locked --workspace --exclude kestrel-python --no-fail-fast
+# The store gives up on a peer that is silent for seconds, so its tests cannot wait for spare time.
+STORE_TESTS := access:: files:: hostile:: network::
 # Every source file is type-checked, but for those that are older than the check.
 TYPED = $(filter-out $(file < scripts/untyped-files),$(shell find python bench -name '*.py' -o -name '*.pyi'))
 # The versions of etcd that the tests of upgrades name.
@@ -40,7 +43,8 @@ demo-ray: build test-tools $(BIN)/versitygw  ## S3 to S3 on a Ray that Kestrel d
 test: test-rust test-local test-clusters test-upgrades test-seeds test-others recipes docs  ## Every test. `make --jobs test` runs these side by side
 
 test-rust: build
-	$(SPARE_TIME) cargo test --quiet --release --locked --workspace --exclude kestrel-python
+	$(SPARE_TIME) $(CARGO_TEST) -- $(addprefix --skip ,$(STORE_TESTS))
+	$(CARGO_TEST) -- $(STORE_TESTS)
 
 test-local: build test-tools $(BIN)/versitygw
 	PYTHONPATH=python lint-imports --no-cache --no-logo

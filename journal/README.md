@@ -413,6 +413,7 @@ and [cost-of-the-fixes](cost-of-the-fixes.md) times them all together.
 - [A job of four points was warned of its replication](bug-tiny-job-warned.md)
 - [A host that no other could reach failed jobs of long tasks](bug-unreachable-host-failed-long-jobs.md)
 - [A server outlived its supervisor with no record](bug-unrecorded-server.md)
+- [The store's tests ran at idle priority, and took a starved peer for a dead one](bug-store-tests-starved.md)
 - [A shard without its repeats could lie in one rack](bug-stand-ins-in-one-rack.md)
 
 ## Earlier names
