@@ -429,6 +429,7 @@ impl Schedule {
             Event::Receipt(receipt) => self.receive(&receipt),
             Event::Cpu(meters) => {
                 let suspect = job.stragglers.note_meters(job.nodes.id(&meters.node), &meters, job.now);
+                let suspect = suspect.filter(|(node, _)| !job.is_storing_large_results(*node));
                 suspect.into_iter().for_each(|suspect| self.mark_slow(suspect));
             }
             Event::Crashed { attempt, reason } => self.crash(attempt, &reason),

@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import random
+import time
 from collections import Counter
 from collections.abc import Callable, Iterable, Sequence
 from pathlib import Path
@@ -26,6 +27,10 @@ from kestrel.runtime.member import Member
 
 #: A node is given no more files once it has this often been unable to show those that it took.
 _DOUBTS_MAX = 3
+#: If the nodes that are up would get more than so many times their share, an upload waits for as long as others join.
+_OVERLOAD_MAX = 2
+#: That is, until none has for this long.
+_JOINING_SECONDS = 5
 
 
 class FolderLost(Exception):
@@ -56,7 +61,7 @@ class Upload:
     def __init__(self, config: Config, session: Session, dataset: str, points: _native.Input):
         self.folder = catalog.new_folder(catalog.batch_purpose(dataset))
         self._client, self._session, self._etcd = config.store_client(), session, session.etcd
-        self._dataset, self._points = dataset, points
+        self._dataset, self._points, self._node_count = dataset, points, len(config.nodes)
         self._takers: dict[str, Member] = {}
         self._redundancy = Redundancy.of(())
         #: The last error of each node that gave one. Such nodes are tried last.
@@ -80,13 +85,13 @@ class Upload:
         """Sends every shard, and every file of kept columns. Called again, it resends those with a holder that has
         died or restarted since, and so may have lost its disk, or that no longer shows them."""
         self._kept, self._id_offset = kept, id_offset
-        self._takers, self._redundancy = takers(self._etcd)
+        self._takers, self._redundancy = self._settled_takers()
         pending = self._in_doubt() if self._stored else self._plan()
         while pending:
             for index, shard in in_parallel(lambda item: (item[0], self._store(*item)), pending.items()):
                 self._stored[index] = shard
                 progress(self._bounds[min(len(self._stored), len(self._bounds) - 1)])
-            self._takers, self._redundancy = takers(self._etcd)
+            self._takers, self._redundancy = self._settled_takers()
             pending = self._in_doubt()
         return [shard.file for shard in self._stored.values()]
 
@@ -105,6 +110,17 @@ class Upload:
         """Holds until a holder leaves. Nothing repairs these files yet, so a client that slept before
         its record could otherwise acknowledge copies that are long gone."""
         return list({is_unchanged(member) for shard in self._stored.values() for member in shard.members})
+
+    def _settled_takers(self) -> tuple[dict[str, Member], Redundancy]:
+        """After an outage of etcd all nodes join again, and the first few would be given every client's shards."""
+        most, deadline = 0, 0.0
+        while True:
+            found, redundancy = takers(self._etcd)
+            if len(found) > most:
+                most, deadline = len(found), time.monotonic() + _JOINING_SECONDS
+            if self._node_count <= _OVERLOAD_MAX * len(found) or time.monotonic() > deadline:
+                return found, redundancy
+            time.sleep(1)
 
     def _plan(self) -> dict[int, Iterable[str]]:
         points, uploads = self._points, keys.writing(catalog.batch_purpose(self._dataset) + "-")
