@@ -43,7 +43,7 @@ Each cell has the simulated figure, and then the real one. Losses strike the own
 | Replication | 2.026; 2.032 | 1.875; 1.990 | 1.928; 1.989 |
 | Busy | 20%; 20% | 48%; 46% | 34%; 39% |
 
-The cell for `measure` to `answer` on 400 machines is from the replay with only the first loss. A test holds the first two figures of that column to 15%, in about 30 CPU seconds.
+The cell for `measure` to `answer` on 400 machines is from the replay with only the first loss. These are the figures of the schedule before [scouts](scouts.md). A test still holds the end of `match` to 15%.
 
 - **The loss on 128 machines is a miss.** That run is of an earlier schedule, which spent all the room under the limit on helpers, in the calm job too. Today's
   [keeps room for the next loss](bug-recovery-spent-the-next-reserve.md). With `--bytes 0.9`, which gives it that room back, the loss costs 82 s. We did not run the earlier schedule to prove it.

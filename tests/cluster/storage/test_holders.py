@@ -2,6 +2,8 @@
 
 import contextlib
 import os
+import threading
+from concurrent.futures import ThreadPoolExecutor
 from types import SimpleNamespace
 
 import pytest
@@ -10,7 +12,7 @@ from kestrel.cluster import membership
 from kestrel.cluster.catalog import catalog, keys
 from kestrel.cluster.catalog.manifest import Manifest
 from kestrel.cluster.etcd import Session
-from kestrel.cluster.storage import ingest
+from kestrel.cluster.storage import ingest, upload
 from kestrel.core.system import allow_many_connections
 from kestrel.io.sharding import SHARD_ROWS_MIN
 
@@ -119,3 +121,18 @@ def test_an_ingest_onto_a_thousand_nodes_notices_that_the_last_one_lost_its_disk
     files = Manifest.decode(rig.etcd.get(keys.manifest(batch.folder)).value).files
     theirs = [file.path(batch.folder) for file in files if victims[0] in file.nodes]
     assert theirs and all((rig.folder / victims[0] / "files" / name).exists() for name in theirs)
+
+
+def test_an_ingest_does_not_heap_its_shards_on_the_first_nodes_that_return(start_rig, monkeypatch):
+    rig = start_rig(5)
+    for node in list(rig.config.nodes)[2:]:
+        rig.kill(node)
+    has_looked, takers = threading.Event(), upload.takers
+    monkeypatch.setattr(upload, "takers", lambda etcd: (takers(etcd), has_looked.set())[0])
+    monkeypatch.setattr(upload, "_JOINING_SECONDS", 120)
+    with ThreadPoolExecutor() as pool:
+        added = pool.submit(rig.client.ingest, "cards", rig.parquet(5 * SHARD_ROWS_MIN))
+        rig.until(lambda: has_looked.is_set() or added.done())
+        rig.cluster.up()
+        holders = rig.listed(added.result().folder)
+    assert len({node for nodes in holders.values() for node in nodes}) > 2

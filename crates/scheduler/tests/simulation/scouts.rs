@@ -118,3 +118,11 @@ fn leads_that_outlive_their_owner_are_not_found_again() {
     assert!(!first.is_empty() && first.is_disjoint(&again), "{first:?} and {again:?}");
     assert_eq!(done(&report, Stage::Lighten).filter(|span| span.task.index == 7).count(), 1);
 }
+
+#[test]
+fn a_node_whose_core_is_busy_with_copies_of_results_is_not_called_slow() {
+    let model = connected(12, None);
+    let loss = loss_at(&run(&model, &[]), Stage::Finish, 2);
+    let busy = Fault { trouble: Trouble::Slow, start: loss.start + 0.2, end: loss.start + 3.0, ..loss };
+    assert_eq!(run(&model, &[busy]).faults, []);
+}
