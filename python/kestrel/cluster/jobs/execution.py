@@ -6,6 +6,7 @@ import contextlib
 import json
 import logging
 import statistics
+import threading
 import time
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
@@ -122,17 +123,17 @@ class Execution:
             self._start_again(job)
             return
         publisher = Publisher(self._context, job.id, lambda: self._guards(job), earlier)
-        relocated_at = 0.0
+        relocated_at, lacks_stand_in = 0.0, threading.Event()
         with contextlib.closing(driver.steps()) as steps, contextlib.closing(publisher):
             for _ in steps:
-                if is_over(job):
+                if is_over(job) or lacks_stand_in.is_set():
                     driver.has_successor = self._goes_on(job)
                     return
                 publisher.offer(driver)
                 self._detector.adapt_timeout(driver.schedule.round(), driver.now())
                 if publisher.is_stalled and driver.now() > relocated_at + _RELOCATE_SECONDS:
                     relocated_at = driver.now()
-                    driver.in_background(lambda: self._relocate(job, snapshot, driver))
+                    driver.in_background(lambda: self._relocate(job, snapshot, driver, lacks_stand_in))
         if driver.ending["do"] == "commit":
             return self._commit(job, snapshot, driver, left_out)
         reason = _explain(failure := driver.ending["failure"], snapshot)
@@ -251,11 +252,30 @@ class Execution:
         writes = [*catalog.abandon_folder(job.folder), *queue_writes(self._etcd, fresh, after=job)]
         self._etcd.txn(self._guards(job), writes)
 
-    def _relocate(self, job: Job, snapshot: Snapshot, driver: Driver) -> None:
-        """Repair may have copied a shard that the schedule cannot read to a node where it can."""
+    def _relocate(
+        self, job: Job, snapshot: Snapshot, driver: Driver, lacks_stand_in: threading.Event
+    ) -> None:
+        """Repair may have copied a shard that the schedule cannot read to a node where it can.
+
+        Nothing repairs the stand-in for a shard with repeats. If one is lost this turn ends, and the next stores it again.
+        """
         shards = [*snapshot.shards, *self._snapshot(job.dataset, job.id).shards]
         nodes = {shard.file.path(shard.folder): shard.file.nodes for shard in shards}
         driver.tell("shards-located", [nodes[shard.file.path(shard.folder)] for shard in snapshot.shards])
+        members, store = (
+            membership.members(self._etcd),
+            self._detector.store.impatient(timeout=_RELOCATE_SECONDS),
+        )
+
+        def holds(member: Member, file: DurableFile) -> bool:
+            try:
+                return not store.confirm(member.peer, [(file.path(job.folder), file.checksum)])
+            except _native.StoreError:
+                return False
+
+        for file in (shard.file for shard in snapshot.shards if shard.folder == job.folder):
+            if not any(holds(member, file) for member in membership.present(file.nodes, members)):
+                return lacks_stand_in.set()
 
     def _commit(self, job: Job, snapshot: Snapshot, driver: Driver, left_out: list[dict]) -> None:
         """The one step that makes a result exist. The schedule has confirmed each file on enough live hosts and racks.
