@@ -82,9 +82,9 @@ class Client:
         """
         options = {"id_column": id_column, "vector_column": vector_column, "round_float64": round_float64}
 
-        def add(given) -> ingest.Acknowledgement:
+        def add(given, stamp: str = "") -> ingest.Acknowledgement:
             with inputs.opened(given, ids, metric=metric, keep=keep, **options) as source:
-                return ingest.ingest(self._config, self._etcd, dataset, source, batch)
+                return ingest.ingest(self._config, self._etcd, dataset, source, batch, feed_stamp=stamp)
 
         paths = points if isinstance(points, list | tuple) else [points]
         if not paths or not all(isinstance(path, str | os.PathLike) for path in paths):

@@ -33,7 +33,7 @@ def register(commands) -> None:
     add(
         "--if-changed",
         action="store_true",
-        help="read nothing if the batch exists, and no file is newer than it",
+        help="read nothing if the batch was made from these files, and none has changed",
     )
     add("--reject-to", metavar="FILE", help="leave bad rows out, and list them here as CSV, or in a .parquet")
     add("--max-rejects", type=int, metavar="N", help="refuse the input if more rows are bad (default: 100)")
@@ -88,12 +88,12 @@ def _ingest(arguments) -> None:
     config, etcd = shared.connect(arguments, gated=arguments.if_changed)
     reading = shared.reading(arguments)
 
-    def add(given):
+    def add(given, stamp):
         with copies.of_inputs(given, reading[:2], arguments.keep) as paths:
             source = shared.open_input(arguments, paths, arguments.keep, arguments.first_id)
             try:
                 show = lambda rows: _status(f"stored {rows:,} of {source.points.rows:,} points")
-                return ingest(config, etcd, arguments.dataset, source, arguments.batch, show)
+                return ingest(config, etcd, arguments.dataset, source, arguments.batch, show, stamp)
             finally:
                 _status("")
 
@@ -103,7 +103,7 @@ def _ingest(arguments) -> None:
     most = REJECTS_DEFAULT if arguments.max_rejects is None else arguments.max_rejects
     rejects = Rejects(arguments.reject_to, most, warn) if arguments.reject_to else None
     known = arguments.if_changed and feed.unchanged_batch(
-        etcd, arguments.dataset, arguments.batch, arguments.paths
+        etcd, arguments.dataset, arguments.batch, arguments.paths, reading, arguments.keep
     )
     answer = (
         (known, False) if known else feed.ingest_feed(add, arguments.paths, reading, arguments.keep, rejects)

@@ -1,8 +1,9 @@
 """What a nightly ingest asks of a feed before it reads it: whether it is empty, and whether it has changed."""
 
+import hashlib
+import json
 import os
-from collections.abc import Callable, Sequence
-from datetime import datetime
+from collections.abc import Callable, Iterator, Sequence
 from typing import NamedTuple
 
 from kestrel.errors import InputError, NotFoundError
@@ -44,18 +45,18 @@ def _is_empty(path: str) -> bool:
     return not any(listing.matrix_suffix(file.object) or pinning.ParquetRows(file).rows for file in files)
 
 
-def may_have_changed(paths: Sequence[str], since: str) -> bool:
-    """Whether anything but an empty file or folder is newer than this ISO time. A URL or a glob always may be."""
-    return any(_is_newer(path, datetime.fromisoformat(since).timestamp()) for path in paths)
-
-
-def _is_newer(path: str, time: float) -> bool:
+def stamp(paths: Sequence[str | os.PathLike[str]], options: Sequence[object]) -> str:
+    """A hash of `options`, and of the name, size and time of each file that is not empty. A URL or a glob has none."""
     try:
-        status = os.stat(path)
-        if not os.path.isdir(path):
-            return status.st_size > 0 and status.st_ctime > time
-        return any(
-            status.st_ctime > time or _is_newer(os.path.join(path, name), time) for name in os.listdir(path)
-        )
+        files = sorted(file for path in paths for file in _files(os.path.abspath(path)))
     except OSError:
-        return True
+        return ""
+    return hashlib.blake2b(json.dumps([options, files]).encode(), digest_size=16).hexdigest()
+
+
+def _files(path: str) -> Iterator[tuple[str, int, int, int]]:
+    if os.path.isdir(path):
+        for name in os.listdir(path):
+            yield from _files(os.path.join(path, name))
+    elif (status := os.stat(path)).st_size:
+        yield path, status.st_ino, status.st_size, status.st_ctime_ns

@@ -118,6 +118,8 @@ class Batch(_Record):
     keyed_digest: str = ""
     #: The name of each coordinate. Empty if neither its input nor its dataset had any. See `features`.
     features: tuple[str, ...] = ()
+    #: The `feeds.stamp` of its files from before they were read, if they had one.
+    feed_stamp: str = ""
 
     @classmethod
     def is_garbled(cls, value: dict) -> bool:

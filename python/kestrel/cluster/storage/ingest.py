@@ -112,6 +112,8 @@ class _Offer(NamedTuple):
     repeats: _Repeats | None
     #: See `Source`.
     features: tuple[str, ...]
+    #: See `Batch`.
+    feed_stamp: str = ""
 
     def remake(self, file: DurableFile, files: list[DurableFile]) -> _native.Blob | bytes:
         """What this input would have put in one of the `files` of a batch of the same points."""
@@ -128,6 +130,7 @@ def ingest(
     source: Source,
     name: str | None = None,
     progress: Callable[[int], None] = lambda _: None,
+    feed_stamp: str = "",
 ) -> Acknowledgement:
     """Returns once every point is fsynced on two hosts and the batch is recorded. Safe to repeat.
 
@@ -149,7 +152,9 @@ def ingest(
                     # Announced before the slow validation, so that slices sent together learn of each other.
                     upload.announce()
                     offer = offer or _validated(etcd, dataset, name, matched, stack)
-                    acknowledgement = _add(config, etcd, offer, upload, progress)
+                    acknowledgement = _add(
+                        config, etcd, offer._replace(feed_stamp=feed_stamp), upload, progress
+                    )
                 except FolderLost:
                     continue
                 except features.Overtaken:
@@ -274,6 +279,7 @@ def _add(
             key=offer.kept.key,
             keyed_digest=offer.keyed_digest,
             features=named.names,
+            feed_stamp=offer.feed_stamp,
         )
         manifest = Manifest(f"batch {name} of dataset {dataset}", files)
         gate.wait(config, etcd, etcd.patience)
