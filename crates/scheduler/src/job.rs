@@ -98,14 +98,6 @@ impl Job {
         self.is_fit(node) || self.nodes.can_work(node) && !self.stragglers[node].is_stuck
     }
 
-    /// Whether the node is writing the rows of a divided region. Its core then also sends them to their mirror, and takes
-    /// another node's, so its meters say nothing of its speed.
-    pub fn is_storing_large_results(&self, node: NodeId) -> bool {
-        let stores =
-            |attempt: &Attempt| self.graph.spec(attempt.need.task.stage).outputs.contains(&Kind::FinishRows);
-        self.is_divided() && self.attempts.running().any(|attempt| attempt.node == node && stores(attempt))
-    }
-
     /// Whether the node's work must go elsewhere, even if that breaks the limit on replication.
     pub fn is_past_waiting_for(&self, node: NodeId) -> bool {
         let patience = ABSENCE_PATIENCE_SECONDS.min(self.setup.stall_seconds / 2.0);

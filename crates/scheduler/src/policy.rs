@@ -132,6 +132,9 @@ pub const FULL_PRICE_REGIONS: u32 = 8;
 /// A region that a fault has set back pays only this share of that price: its gain is sure, where a late
 /// region's is an estimate, and its thieves go on to help in its next stage. Simulated likewise.
 pub const RECOVERY_DISCOUNT: f64 = 0.25;
+/// Nodes that wait for others' sketches help with the search at home of only this last share of the regions. Chosen: on 100
+/// machines, a third of the regions otherwise got scouts for about one part each.
+pub const AWAITED_SHARE_MAX: f64 = 0.05;
 /// The most helpers that are planned at once. Chosen, as ten for each region of a lost host.
 pub const THEFTS_PLANNED_MAX: usize = 64;
 /// Until a task of its stage has run, a state file is taken to be this share of the task's points: the main output
@@ -217,6 +220,9 @@ pub const NODES_PER_SLOW_NODE: usize = 5;
 /// A worker is starved if it gets less than this share of the usual CPU. Measured; see
 /// `journal/scheduling.md`.
 pub const STARVED_SHARE: f64 = 0.35;
+/// A node with a large region is slow only once it has been starved for this share of the job's time. Chosen, to outlast
+/// the dips of up to 17 s that healthy machines had in a job forecast at 275 s; see `journal/scouts.md`.
+pub const DIP_SHARE: f64 = 0.08;
 /// A reading counts at most this many cores, so that a serial stretch on a node of many does not look starved.
 /// Chosen, as just under the inverse of that share.
 pub const METERED_CORES_MAX: f64 = 2.5;

@@ -429,7 +429,6 @@ impl Schedule {
             Event::Receipt(receipt) => self.receive(&receipt),
             Event::Cpu(meters) => {
                 let suspect = job.stragglers.note_meters(job.nodes.id(&meters.node), &meters, job.now);
-                let suspect = suspect.filter(|(node, _)| !job.is_storing_large_results(*node));
                 suspect.into_iter().for_each(|suspect| self.mark_slow(suspect));
             }
             Event::Crashed { attempt, reason } => self.crash(attempt, &reason),
@@ -662,6 +661,7 @@ impl Schedule {
             job.lineage.extend(Arc::clone(&job.graph));
             job.times.set_forecast(Arc::clone(&job.graph), &plan.region_seconds, &plan.region_later_seconds);
             job.stragglers.has_large_regions = job.graph.layout().is_divided();
+            job.stragglers.forecast_seconds = plan.chosen.seconds;
             self.regions.resize(job.graph.regions());
             self.planned_at = f64::NEG_INFINITY;
         }

@@ -11,7 +11,7 @@ use crate::budget::Budget;
 use crate::cores::Loads;
 use crate::job::Job;
 use crate::policy::{
-    FULL_PRICE_REGIONS, RECOVERY_DISCOUNT, RESERVE_PREMIUM, SETUP_PER_COPY, SLACK_SECONDS,
+    AWAITED_SHARE_MAX, FULL_PRICE_REGIONS, RECOVERY_DISCOUNT, RESERVE_PREMIUM, SETUP_PER_COPY, SLACK_SECONDS,
     THEFTS_PLANNED_MAX, TIME_SHARE_PER_REPLICATION,
 };
 use crate::protocol::NodeId;
@@ -76,6 +76,10 @@ pub fn recruit_helpers(
     let (mut loads, mut backlogs) = outlook(job, regions);
     let shares = backlogs.iter().filter(|_| has_scouts(job)).flat_map(|backlog| &backlog.shares);
     let engaged = HashSet::<_>::from_iter(shares.filter(|share| share.1 > 0.0).map(|share| share.0));
+    let is_searching =
+        |region| parts_of(job, region).next().is_some_and(|part| part.task.stage == Stage::Search);
+    let searching = (0..job.graph.regions()).filter(|region| is_searching(*region)).count();
+    let are_few_searching = searching as f64 <= (AWAITED_SHARE_MAX * f64::from(job.graph.regions())).ceil();
     let discount = f64::from(job.graph.regions().min(FULL_PRICE_REGIONS)) / f64::from(FULL_PRICE_REGIONS);
     let price =
         discount * TIME_SHARE_PER_REPLICATION * job_seconds(regions) / job.setup.spec.input_bytes() as f64;
@@ -108,8 +112,7 @@ pub fn recruit_helpers(
             |node: NodeId| loads.end_with(node, setup_seconds(lacking(node)) + part) + price * lacking(node);
         let outsiders = idle.iter().copied().filter(|node| backlog.share_of(*node).is_none());
         // A node that merely waits for its own parts would leave before its copy had paid, unless it waits for this region.
-        let is_awaited =
-            team.is_recovering || parts_of(job, region).any(|part| part.task.stage == Stage::Search);
+        let is_awaited = team.is_recovering || are_few_searching && is_searching(region);
         let outsiders = outsiders.filter(|node| is_awaited || !engaged.contains(node));
         let Some(thief) = outsiders.min_by_key(|node| cost(*node).to_bits()) else { break };
 

@@ -12,7 +12,7 @@ use crate::attempts::{Attempt, Attempts};
 use crate::messages::Meters;
 use crate::nodes::Nodes;
 use crate::policy::{
-    CANCEL_SECONDS, COMPUTING_SHARE_MIN, DISPATCH_SECONDS, DOUBLINGS_MAX, FALSE_ALARM_FACTOR,
+    CANCEL_SECONDS, COMPUTING_SHARE_MIN, DIP_SHARE, DISPATCH_SECONDS, DOUBLINGS_MAX, FALSE_ALARM_FACTOR,
     HEALTHY_PATIENCE_FACTOR, LATE_FACTOR, LATE_FACTOR_UNPREDICTABLE, LOST_SHARE_MIN, METERED_CORES_MAX,
     RELIEF_SECONDS_MIN, SLACK_SECONDS, SLOW_EVIDENCE_COUNT, SLOWDOWN_MIN, STALLED_SECONDS, STARVED_SHARE,
     STUCK_LATENESS, USUAL_SHARE_SMOOTHING,
@@ -38,6 +38,8 @@ pub struct Speed {
     /// When its worker last told its meters, and their CPU and computing time.
     reading: Option<[f64; 3]>,
     starved_readings: u32,
+    /// The time that those readings cover.
+    starved_seconds: f64,
     /// Its share of a core at the last reading in which it computed, as a share of the usual.
     relative_share: Option<f64>,
     /// When its worker was last seen to compute, or to wait for a peer.
@@ -90,6 +92,10 @@ pub struct Stragglers {
     poll_seconds: f64,
     /// Whether regions are so large that a second attempt costs a copy of one. See [`Self::is_vouched_for`].
     pub has_large_regions: bool,
+    /// The plan's forecast of the job's time.
+    pub forecast_seconds: f64,
+    /// For how long a node may get little CPU before that counts against it.
+    dip_seconds: f64,
     /// Over all nodes, to tell a slow node from a busy cluster.
     computing_total: f64,
     cpu_total: f64,
@@ -158,7 +164,8 @@ impl Stragglers {
     /// take long, they are large. A second attempt would then do just the same work, at the price of a copy of the
     /// region.
     fn is_vouched_for(&self, node: NodeId, nodes: &Nodes) -> bool {
-        let is_fed = self[node].relative_share.is_none_or(|share| share >= STARVED_SHARE);
+        let is_in_a_dip = self[node].starved_readings > 0 && self[node].starved_seconds < self.dip_seconds;
+        let is_fed = is_in_a_dip || self[node].relative_share.is_none_or(|share| share >= STARVED_SHARE);
         self.has_large_regions && !nodes.is_slow(node) && is_fed
     }
 
@@ -267,6 +274,11 @@ impl Stragglers {
             is_starved = share < STARVED_SHARE * self.usual_share;
         }
         speed.starved_readings = if is_starved { speed.starved_readings + 1 } else { 0 };
-        speed.is_starved().then_some((node, "it gets little CPU"))
+        speed.starved_seconds = if is_starved { speed.starved_seconds + seconds } else { 0.0 };
+        // A store that moves a large file takes most of a lone core. To move the region for that would starve the next node.
+        self.dip_seconds =
+            if self.has_large_regions { DIP_SHARE * self.forecast_seconds.max(now) } else { 0.0 };
+        (speed.is_starved() && speed.starved_seconds >= self.dip_seconds)
+            .then_some((node, "it gets little CPU"))
     }
 }

@@ -120,9 +120,13 @@ fn leads_that_outlive_their_owner_are_not_found_again() {
 }
 
 #[test]
-fn a_node_whose_core_is_busy_with_copies_of_results_is_not_called_slow() {
+fn a_short_dip_in_a_nodes_share_of_its_core_moves_no_region() {
     let model = connected(12, None);
-    let loss = loss_at(&run(&model, &[]), Stage::Finish, 2);
-    let busy = Fault { trouble: Trouble::Slow, start: loss.start + 0.2, end: loss.start + 3.0, ..loss };
-    assert_eq!(run(&model, &[busy]).faults, []);
+    let calm = run(&model, &[]);
+    for (stage, index) in [(Stage::Match, 40), (Stage::Finish, 2)] {
+        let loss = loss_at(&calm, stage, index);
+        let dip = Fault { trouble: Trouble::Slow, start: loss.start + 0.2, end: loss.start + 2.6, ..loss };
+        let report = run(&model, &[dip]);
+        assert_eq!((report.kinds[&Kind::Index].network_bytes, report.faults), (0, vec![]));
+    }
 }
