@@ -62,6 +62,8 @@ pub const OVERRUN_SHARE: f64 = 0.25;
 pub const COPY_BYTES_PER_SECOND: f64 = 300e6;
 /// The bytes of timed copies that weigh as much as that guess. Chosen, as half of one region's index.
 pub const COPY_GUESS_BYTES: f64 = 150e6;
+/// The time of a smaller copy, such as a scout's radii, is mostly latency, and would make large ones seem slow. Chosen.
+pub const TIMED_COPY_BYTES_MIN: u64 = 16 << 20;
 
 /// The hosts' pace is recorded, and the borders' rules chosen, once this share of the home search has run. Measured:
 /// with a fifth of it, the error in a host's `match` was 8%, and with all of it 5%. Any later, and hosts run out of work.

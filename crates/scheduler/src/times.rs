@@ -13,6 +13,7 @@ use crate::policy::{
     BLIND_FACTOR, BLIND_SECONDS, COPY_BYTES_PER_SECOND, COPY_GUESS_BYTES, DISPATCH_SECONDS,
     FAMILY_DOUBT_STAGES, LATE_FACTOR, LATE_FACTOR_UNPREDICTABLE, LATER_WORK_URGENCY, NEARLY_DONE_QUANTILE,
     OVERRUN_SHARE, SCORING_STAGE_WEIGHT, SEARCH_SHARE, SHORTENED_REDO_SHARE, SIFTING_SHARE, SLACK_SECONDS,
+    TIMED_COPY_BYTES_MIN,
 };
 
 /// The seconds that some tasks took, and the sum of their sizes.
@@ -320,7 +321,9 @@ impl TimeModel {
 
     /// Takes note of a copy from a node that is not slow.
     pub fn learn_copy(&mut self, bytes: u64, seconds: f64) {
-        self.copies.add(seconds, bytes as f64);
+        if bytes >= TIMED_COPY_BYTES_MIN {
+            self.copies.add(seconds, bytes as f64);
+        }
     }
 
     /// How long a store takes to fetch this much from one that is not slow.
