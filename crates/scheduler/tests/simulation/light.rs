@@ -5,9 +5,15 @@ use std::collections::BTreeSet;
 use kestrel_scheduler::metrics::{Ending, Report, Span};
 use kestrel_task::{Kind, Stage};
 
-/// The CPU time of a scout, and of the sifting of its leads, over that of the part without help.
-pub fn scouting_and_sifting(served: Stage) -> [f64; 2] {
-    if served == Stage::Search { [1.2, 0.14] } else { [1.1, 0.07] }
+/// The CPU time of a scout, and of the sifting of its leads, over that of the part without help. A recorded job has the
+/// measured figures, and a made-up one those that the design aims at.
+pub fn scouting_and_sifting(served: Stage, is_recorded: bool) -> [f64; 2] {
+    match (served, is_recorded) {
+        (Stage::Search, true) => [1.2, 0.14],
+        (_, true) => [1.1, 0.07],
+        (Stage::Search, false) => [1.2, 0.05],
+        (_, false) => [1.15, 0.03],
+    }
 }
 
 /// The CPU time of making a light copy, and of decoding one, over that of its region's search at home.
@@ -21,7 +27,7 @@ pub fn point_bytes(kind: Kind) -> Option<f64> {
         Kind::HomeRadii => Some(1.3),
         Kind::OwnRules => Some(0.01),
         Kind::Ranks => Some(1.5),
-        Kind::SearchLeads => Some(43.0),
+        Kind::SearchLeads => Some(35.0),
         Kind::MatchLeads | Kind::RematchLeads => Some(45.0),
         _ => None,
     }

@@ -458,7 +458,7 @@ impl Model {
             let parts = self.graph.tasks_of(Stage::Search, self.graph.region(task).unwrap());
             parts.map(|index| whole(TaskId { stage: Stage::Search, index })).sum::<f64>()
         };
-        let [scouting, sifting] = light::scouting_and_sifting(served.stage);
+        let [scouting, sifting] = light::scouting_and_sifting(served.stage, self.record.is_some());
         match task.stage {
             Stage::Lighten => light::LIGHTENING_SHARE * home_seconds(),
             _ if task != served => {

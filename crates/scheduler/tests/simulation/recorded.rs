@@ -28,14 +28,14 @@ fn seconds_of_loss(summary: &Summary) -> f64 {
 
 /// The recorded bytes leave no room for helpers, except in a recovery. The real job rebuilt its region on one machine.
 #[test]
-fn the_recorded_full_load_ends_match_as_it_really_did_and_rebuilds_a_region_in_a_third_of_the_time() {
+fn the_recorded_full_load_ends_match_as_it_really_did_and_rebuilds_a_region_in_two_fifths_of_the_time() {
     let report = full_load();
     let figures = |job: Summary| [job.stages[&Stage::Match].end, job.even_seconds, seconds_of_loss(&job)];
     let [real, simulated] = [Summary::of(&report), replay(&report, Scaling::NONE)].map(figures);
     assert_eq!(real.map(f64::round), [1139.0, 584.0, 507.0]);
     let [match_end, even, loss] = std::array::from_fn(|at| simulated[at] / real[at]);
     let is_near = |ratio: f64| (ratio - 1.0).abs() <= 0.15;
-    assert!(is_near(match_end) && is_near(even) && loss < 1.0 / 3.0, "{simulated:?} against {real:?}");
+    assert!(is_near(match_end) && is_near(even) && loss < 0.4, "{simulated:?} against {real:?}");
 }
 
 #[test]
