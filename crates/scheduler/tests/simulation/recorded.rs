@@ -35,7 +35,10 @@ fn the_recorded_full_load_ends_match_as_it_really_did_and_rebuilds_a_region_in_t
     assert_eq!(real.map(f64::round), [1139.0, 584.0, 507.0]);
     let [match_end, even, loss] = std::array::from_fn(|at| simulated[at] / real[at]);
     let is_near = |ratio: f64| (ratio - 1.0).abs() <= 0.15;
-    assert!(is_near(match_end) && is_near(even) && loss < 0.4, "{simulated:?} against {real:?}");
+    assert!(
+        is_near(match_end) && is_near(even) && (0.32..0.4).contains(&loss),
+        "{simulated:?} against {real:?}"
+    );
 }
 
 #[test]

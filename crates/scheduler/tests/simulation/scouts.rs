@@ -123,9 +123,10 @@ fn leads_that_outlive_their_owner_are_not_found_again() {
 fn a_short_dip_in_a_nodes_share_of_its_core_moves_no_region() {
     let model = connected(12, None);
     let calm = run(&model, &[]);
-    for (stage, index) in [(Stage::Match, 40), (Stage::Finish, 2)] {
+    for (stage, index, seconds) in [(Stage::Match, 40, 2.6), (Stage::Finish, 2, 3.0)] {
         let loss = loss_at(&calm, stage, index);
-        let dip = Fault { trouble: Trouble::Slow, start: loss.start + 0.2, end: loss.start + 2.6, ..loss };
+        let dip =
+            Fault { trouble: Trouble::Slow, start: loss.start + 0.2, end: loss.start + seconds, ..loss };
         let report = run(&model, &[dip]);
         assert_eq!((report.kinds[&Kind::Index].network_bytes, report.faults), (0, vec![]));
     }

@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import contextlib
 import os
+import time
 from collections.abc import Iterable, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from functools import cache, partial
@@ -90,17 +91,23 @@ def require_second_member(config: Config) -> None:
     """
     if not config.settings.etcd_endpoints:
         return
-    etcd = connect(config, _START_SECONDS)
-    try:
-        etcd.txn()
-        majority.seconded(etcd, lambda member: member.txn().succeeded, True, "the cluster")
-    except Unseconded:
-        raise ConfigError(
-            "only one member of your etcd can be reached, and a second must confirm each change: list the members' "
-            f"own addresses as etcd_endpoints in {config.path}, or let this machine reach those that they advertise"
-        ) from None
-    except UnavailableError:
+    etcd, deadline = connect(config, _START_SECONDS), None
+    # Members, and proxies' connections to them, come up one by one.
+    while deadline is None or time.monotonic() < deadline:
+        try:
+            etcd.txn()
+            majority.seconded(etcd, lambda member: member.txn().succeeded, True, "the cluster")
+        except Unseconded:
+            deadline = deadline or time.monotonic() + _START_SECONDS
+            time.sleep(0.5)
+            continue
+        except UnavailableError:
+            pass
         return
+    raise ConfigError(
+        "only one member of your etcd can be reached, and a second must confirm each change: list the members' "
+        f"own addresses as etcd_endpoints in {config.path}, or let this machine reach those that they advertise"
+    )
 
 
 def _outside_client(config: Config, urls: list[str]) -> _native.EtcdClient:
