@@ -28,3 +28,5 @@ With 2 million points on six nodes, six jobs took 4.2 to 5.0 s, against 4.5 to 5
 
 An attempt that dies with an interim receipt is charged for [the outputs that it had published](bug-held-inputs-hid-outputs-and-filled-a-disk.md), as a cancelled one is.
 A coordinator of an earlier release ignores the new files.
+
+**Its test once failed on a busy machine,** where the calm job that it compares with read 7/6 of the points, which is one region twice. It now compares with the points read once.

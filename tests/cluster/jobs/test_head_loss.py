@@ -36,6 +36,14 @@ def calm(shared_cluster) -> dict:
     return kestrel.connect(shared_cluster.file).run("cloud", job="calm").report
 
 
+def points_read_once(report: dict) -> float:
+    """On a busy machine even a calm job may route a shard or read a region twice, by a speculative attempt."""
+    routes = [span for span in report["timeline"] if span["task"]["stage"] == "route"]
+    shards = [span["task"]["index"] for span in routes if span["ending"] in ("done", "lost")]
+    points = report["kinds"]["points"]
+    return min(points["read_bytes"], points["written_bytes"] * len(set(shards)) / len(shards))
+
+
 def lose_host(cluster, host: str) -> None:
     processes = [process for _, process in ProcessRegistry(cluster.config, host).running()]
     for process in processes:
@@ -74,7 +82,7 @@ def test_losing_the_host_of_the_head_leaves_a_job_under_its_limit(shared_cluster
     report = kestrel.connect(cluster.file).result(stage).report
     assert report["digest"] == calm["digest"]
     # What was kept still counts. Another plan may pack the points a little better.
-    assert report["kinds"]["points"]["read_bytes"] > 0.95 * calm["kinds"]["points"]["read_bytes"]
+    assert report["kinds"]["points"]["read_bytes"] > 0.95 * points_read_once(calm)
     # So does what the lost attempts had written.
     assert report["kinds"][output]["written_bytes"] > 1.5 * calm["kinds"][output]["written_bytes"]
     if report["replication"] > 2:
