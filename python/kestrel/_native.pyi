@@ -145,7 +145,8 @@ class StoreClient:
         """Which of these result files has ``id``, and at which row."""
     IDS_READ_MAX: int
     ROWS_READ_MAX: int
-    def find_ids(self, peer: _Peer, file: _File, ids: _list[int]) -> _list[int]: ...
+    def scan(self, peer: _Peer, files: _list[_File], scan: str) -> _list[_list[Blob] | None]:
+        """The answers to a ``Scan``, given as JSON, for the first of these files and as many more as make one reply."""
     def read_ids(self, peer: _Peer, file: _File, positions: Any) -> bytes: ...
     def read_rows(
         self, peer: _Peer, file: _File, positions: _list[int]

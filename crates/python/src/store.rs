@@ -287,14 +287,20 @@ impl StoreClient {
         remotely(py, |stop| self.0.find_row(&to_peer(peer), to_files(files)?, id, stop))
     }
 
-    fn find_ids(
+    /// `scan` is a `Scan` as JSON.
+    fn scan(
         &self,
         py: Python<'_>,
         peer: Address,
-        file: (String, String),
-        ids: Vec<u64>,
-    ) -> PyResult<Vec<usize>> {
-        remotely(py, |stop| self.0.find_ids(&to_peer(peer), to_files(vec![file])?.remove(0), ids, stop))
+        files: Vec<(String, String)>,
+        scan: &str,
+    ) -> PyResult<Vec<Option<Vec<Blob>>>> {
+        let scan = serde_json::from_str(scan).map_err(|error| PyValueError::new_err(error.to_string()))?;
+        let answers = remotely(py, |stop| self.0.scan(&to_peer(peer), to_files(files)?, scan, stop))?;
+        let blobs = |arrays: Vec<kestrel_store::Packed>| {
+            arrays.into_iter().map(|array| Blob(array.0.into())).collect()
+        };
+        Ok(answers.into_iter().map(|answer| answer.map(blobs)).collect())
     }
 
     #[classattr]

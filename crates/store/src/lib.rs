@@ -1,4 +1,4 @@
-//! Immutable checksummed files, on disk and over Arrow Flight. Knows nothing of geometry.
+//! Immutable checksummed files, on disk and over Arrow Flight. Knows nothing of jobs.
 //!
 //! Every stored file is an Arrow IPC file whose footer lists a key and a checksum for each record
 //! batch, so one key can be read, verified and served without decoding it or touching the rest.
@@ -18,6 +18,7 @@ mod frame;
 mod index;
 mod lookup;
 mod name;
+mod scan;
 mod sync;
 mod uncached;
 mod watch;
@@ -30,5 +31,6 @@ pub use frame::{Sections, section_bytes};
 pub use index::{Checksum, Stat};
 pub use lookup::{IDS_READ_MAX, ROWS_READ_MAX, Row};
 pub use name::Name;
+pub use scan::{Packed, Scan, Scanned};
 pub use uncached::read_uncached;
 pub use watch::{Stepping, Watch};

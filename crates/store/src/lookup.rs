@@ -72,7 +72,7 @@ impl Folder {
         self.as_parquet(file, |blob| ids_at(blob, runs))
     }
 
-    fn as_parquet<T>(
+    pub(crate) fn as_parquet<T>(
         &self,
         (name, checksum): &(Name, Checksum),
         read: impl FnOnce(&BlobCursor) -> parquet::errors::Result<T>,
@@ -123,7 +123,7 @@ fn ids_at(blob: &BlobCursor, runs: &[(u32, u32)]) -> parquet::errors::Result<Vec
     Ok(found)
 }
 
-fn no_such_row() -> ParquetError {
+pub(crate) fn no_such_row() -> ParquetError {
     ParquetError::EOF("there is no such row".into())
 }
 
@@ -155,7 +155,7 @@ fn not_a_result() -> ParquetError {
     ParquetError::General("not a result file".into())
 }
 
-fn ids(batch: &RecordBatch) -> Option<&[u64]> {
+pub(crate) fn ids(batch: &RecordBatch) -> Option<&[u64]> {
     Some(batch.column_by_name("id")?.as_primitive_opt::<UInt64Type>()?.values())
 }
 
@@ -184,7 +184,7 @@ struct BlobState {
 
 /// Verified random access to a blob.
 #[derive(Clone)]
-struct BlobCursor {
+pub(crate) struct BlobCursor {
     blob: Arc<Blob>,
     offset: u64,
 }

@@ -13,6 +13,9 @@ import pyarrow.compute as pc
 
 from kestrel.core.text import texts, with_stray_bytes
 from kestrel.errors import InputError
+from kestrel.io.drift import parse_type
+from kestrel.io.keys import hashes
+from kestrel.results.reader import Among
 
 #: Columns with the values that they must have, or conditions as `--where` takes them.
 Where = Mapping[str, Any] | str | Sequence[str] | None
@@ -97,6 +100,20 @@ class Filter:
                 ) from None
         return piece
 
+    def among(self, types: Mapping[str, str]) -> Among | None:
+        """A test that every passing row passes, and that a node can apply to kept columns of these types."""
+        for name, operator, values in self.conditions:
+            written = "uint64" if name == "id" else types[name]
+            kind = pa.uuid() if written == str(pa.uuid()) else parse_type(written)
+            if operator != "=" or kind is None or not (pa.types.is_integer(kind) or kind in _HASHED):
+                continue
+            with contextlib.suppress(*_UNFIT):  # `passing` words the error.
+                wanted = _value_set(pa.chunked_array([], kind), values)
+                if not wanted.null_count:
+                    numbers = hashes(wanted) if kind in _HASHED else wanted.to_numpy().astype(np.uint64)
+                    return Among(name, numbers, kind in _HASHED)
+        return None
+
     def _test(
         self, number: int, column: pa.ChunkedArray, operator: str, values: list[Any]
     ) -> pa.ChunkedArray:
@@ -109,6 +126,7 @@ class Filter:
         return is_among if operator == "=" else pc.invert(is_among)
 
 
+_HASHED = pa.string(), pa.binary(), pa.uuid()
 _UNFIT = pa.ArrowException, ValueError, ArithmeticError
 
 

@@ -47,16 +47,12 @@ def explain(result: RowReader, where: Where, top: int, batch: str | Sequence[str
 def measures_of(result: RowReader, ids: np.ndarray) -> pa.Table:
     """`id`, `score`, `reason` and `k_distance` of some distinct `ids`, ascending."""
 
-    def read(part: int) -> pa.Table:
-        if not len(positions := result.find(part, ids)):
-            return _MEASURES.empty_table()
-        rows, (scores, is_local) = (
-            result.rows_at(part, positions),
-            ranking.scores_at(result.scores_in(part), positions),
-        )
+    def read(found: tuple[int, np.ndarray]) -> pa.Table:
+        rows, (_, scores, is_local) = result.rows_at(*found), result.scores_at(*found)
         distances = pc.list_flatten(rows["distances"]).to_numpy()
         k_distances = distances.reshape(len(rows), len(distances) // len(rows)).max(axis=1, initial=0)
         columns = rows["id"].cast(pa.uint64()), scores, ranking.reasons(is_local), k_distances
         return pa.table(columns, schema=_MEASURES)
 
-    return pa.concat_tables(in_parallel(read, range(result.part_count), ranking.SCORES_AT_ONCE)).sort_by("id")
+    tables = in_parallel(read, result.find(ids), result.parts_at_once)
+    return pa.concat_tables([_MEASURES.empty_table(), *tables]).sort_by("id")

@@ -13,8 +13,9 @@ from kestrel.core.result_format import REPORT_NAME, require_k_nearest
 from kestrel.errors import InputError, NotFoundError, WrongResultError
 from kestrel.io.lake import integrity, manifest, store
 from kestrel.results.conditions import Where
+from kestrel.results.id_set import IdSet
 from kestrel.results.questions import Questions
-from kestrel.results.reader import COPIES, RowReader, first_neighbors_in, member_runs, row_schema
+from kestrel.results.reader import COPIES, Among, RowReader, first_neighbors_in, member_runs, row_schema
 from kestrel.results.row import NeighborList
 
 
@@ -97,7 +98,7 @@ def score(folder: str | os.PathLike, new: Any, *, points: Any, **options: Any) -
     return FolderResult(folder).score(new, points=points, **options)
 
 
-class FolderResult(Questions):
+class FolderResult(Questions, RowReader):
     """A folder or a bucket's prefix that `knn` or `export` wrote, read as a `JobResult` is.
 
     It is its own `RowReader`, whose parts are runs of row groups. It raises `WrongResultError` if the result is damaged.
@@ -155,13 +156,10 @@ class FolderResult(Questions):
         """Looks up one id, and returns its `NeighborList`. Of other rows it reads only the ids."""
         point = operator.index(point)
         ids = np.array([point] if 0 <= point < 2**64 else [], np.uint64)
-        for part, positions in enumerate(
-            in_parallel(lambda part: self.find(part, ids), range(self.part_count))
-        ):
-            if len(positions):
-                (row,) = self.rows_at(part, positions).to_pylist()
-                score = self.scores_in(part)[0][positions[0]].as_py() if self.report["scores"] else None
-                return NeighborList(point, row["neighbors"], row["distances"], score)
+        for part, positions in self.find(ids):
+            (row,) = self.rows_at(part, positions).to_pylist()
+            score = self.scores_in(part)[0][positions[0]].as_py() if self.report["scores"] else None
+            return NeighborList(point, row["neighbors"], row["distances"], score)
         raise NotFoundError(f"{self.name} has no point with id {point}")
 
     def _read(self, part: int, names: list[str], positions: np.ndarray | None = None) -> pa.Table:
@@ -194,10 +192,6 @@ class FolderResult(Questions):
         firsts, ends = ((edge - start).clip(0, rows) for edge in (runs[:, 0], runs[:, 0] + runs[:, 1]))
         return np.column_stack([firsts, ends - firsts, runs[:, 2]])
 
-    def points(self) -> Iterator[pa.Table]:
-        """A folder has no vectors."""
-        raise InputError(f"{self.name} holds no vectors; give the input that it was made from, with --points")
-
     def notes_of(self, part: int) -> dict[bytes, bytes]:
         """The key-value metadata of the part's file."""
         return self._parts[part][1].metadata or {}
@@ -216,10 +210,17 @@ class FolderResult(Questions):
         """The rows at those positions, reading only the row groups that hold them."""
         return self._read(part, row_schema(self.report).names, positions)
 
-    def find(self, part: int, ids: np.ndarray) -> np.ndarray:
-        """The positions of those of `ids` that are in the part."""
-        return np.flatnonzero(np.isin(self._read(part, ["id"])["id"].to_numpy().astype(np.uint64), ids))
+    def find(self, ids: np.ndarray) -> Iterator[tuple[int, np.ndarray]]:
+        """Reads only the parts' ids."""
 
-    def kept(self, names: Sequence[str], batch: str | None = None) -> Iterator[pa.Table]:
+        def search(part: int) -> np.ndarray:
+            return np.sort(wanted.find(self._read(part, ["id"])["id"].to_numpy())[0])
+
+        wanted = IdSet(ids.copy())
+        return (found for found in enumerate(in_parallel(search, range(self.part_count))) if len(found[1]))
+
+    def kept(
+        self, names: Sequence[str], batches: Sequence[str] = (), among: Among | None = None
+    ) -> Iterator[pa.Table]:
         """`id` and these kept columns, a part at a time. A folder has no batches."""
         return in_parallel(lambda part: self._read(part, ["id", *names]), range(self.part_count))

@@ -17,6 +17,7 @@ from kestrel.io import inputs
 from kestrel.io.kept import joinable
 from kestrel.results import ranking
 from kestrel.results.explanation import measures_of
+from kestrel.results.nearest import Nearest
 from kestrel.results.reader import RowReader
 
 #: The most neighbours, of all new points together, whose rows are looked up. For more, a new job is quicker.
@@ -35,10 +36,14 @@ def score(result: RowReader, new: Any, points: Any, keep: Any, reading: dict[str
         raise InputError(
             f"{result.name} has the score lof; new points can get only the default one, or k-distance"
         )
+    if points is None and not result.has_batches:
+        raise InputError(
+            f"{result.name} holds no vectors; give the input that it was made from, with --points"
+        )
     scale = _scale_of(result) if report["scores"] == "combined" else None
     with contextlib.ExitStack() as stack:
-        features, shards = report.get("features", ()), result.points() if points is None else None
-        if shards is None:
+        features, shards = report.get("features", ()), None
+        if points is not None:
             old = stack.enter_context(inputs.opened(points, metric=metric, **reading))
             if (old.points.rows, old.points.dim) != (report["points"], report["dim"]):
                 raise _other_points(result)
@@ -58,8 +63,9 @@ def score(result: RowReader, new: Any, points: Any, keep: Any, reading: dict[str
         ids = np.frombuffer(queries.ids(), np.uint64)
         vectors = _matrix(pa.concat_tables(_shards(queries)).sort_by("id"))[np.argsort(np.argsort(ids))]
         kept = source.kept and pa.concat_tables(map(joinable, source.kept.pieces())).drop_columns("id")
-        neighbors, squared = _nearest(shards, vectors, k)
+        found = result.nearest(vectors, k) if shards is None else _nearest(shards, vectors, k)
 
+    neighbors, squared = found.ids, found.squared
     wanted, places = np.unique(neighbors.ravel(), return_inverse=True)
     if len(measures := measures_of(result, wanted)) != len(wanted):
         raise _other_points(result)
@@ -101,8 +107,8 @@ def _matrix(shard: pa.Table) -> np.ndarray:
     return pc.list_flatten(shard["vector"]).to_numpy().reshape(len(shard), -1)
 
 
-def _nearest(shards: Iterable[pa.Table], queries: np.ndarray, k: int) -> tuple[np.ndarray, np.ndarray]:
-    """The ids and the squared distances of each query's first `k` points in all the shards."""
+def _nearest(shards: Iterable[pa.Table], queries: np.ndarray, k: int) -> Nearest:
+    """Each query's first `k` points in all the shards."""
 
     def search(shard: pa.Table) -> tuple[np.ndarray, np.ndarray]:
         ids, vectors = shard["id"].to_numpy(), _matrix(shard)
@@ -113,11 +119,9 @@ def _nearest(shards: Iterable[pa.Table], queries: np.ndarray, k: int) -> tuple[n
             squared += np.square(vectors[found, axis].astype(np.float64) - queries[:, axis, None])
         return ids[found], squared
 
-    best: tuple[np.ndarray, np.ndarray] = np.zeros((len(queries), 0), np.uint64), np.zeros((len(queries), 0))
-    for lists in in_parallel(search, filter(len, shards), _THREADS):
-        ids, squared = map(np.hstack, zip(best, lists, strict=True))
-        order = np.lexsort((ids, squared))[:, :k]
-        best = np.take_along_axis(ids, order, 1), np.take_along_axis(squared, order, 1)
+    best = Nearest(len(queries), k)
+    for ids, squared in in_parallel(search, filter(len, shards), _THREADS):
+        best.add(np.arange(len(queries)).repeat(ids.shape[1]), ids.ravel(), squared.ravel())
     return best
 
 

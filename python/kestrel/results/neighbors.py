@@ -9,6 +9,7 @@ import pyarrow as pa
 from kestrel.core.parallel import in_parallel
 from kestrel.errors import UnavailableError
 from kestrel.results import ranking
+from kestrel.results.reader import scores_of
 
 #: Threads that turn ids into row numbers. Each builds a hash table of all ids, so they are few.
 _LOOKUP_THREADS = 4
@@ -126,7 +127,7 @@ def gather(batches: Iterable[pa.RecordBatch], ids: np.ndarray, report: dict) -> 
         for name, matrix in ("neighbors", found.neighbors), ("distances", found.distances):
             matrix[rows] = batch[name].flatten().to_numpy().reshape(len(rows), shape[1])
         if scores:
-            found.scores[rows], found.is_local[rows] = ranking.scores_of(batch)
+            found.scores[rows], found.is_local[rows] = scores_of(batch)
     if not is_read.all():
         raise UnavailableError(
             f"files were removed while the result was read, which lacks {np.count_nonzero(~is_read):,} rows; try again"

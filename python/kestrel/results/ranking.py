@@ -13,7 +13,7 @@ from kestrel.core.parallel import in_parallel
 from kestrel.errors import InputError, NotFoundError
 from kestrel.results.conditions import Condition, Filter, Where, comparable, conditions
 from kestrel.results.id_set import IdSet
-from kestrel.results.reader import Rankable, kept_names, row_schema
+from kestrel.results.reader import WHOLE_PARTS_AT_ONCE, Among, Rankable, Scores, kept_names, row_schema
 
 #: The ids that pass a filter are held if there are no more than this. They take 8 bytes each.
 SELECTED_MAX = 16 << 20
@@ -21,23 +21,6 @@ SELECTED_MAX = 16 << 20
 CONTENDERS_MAX = 4 << 20
 #: Up to this many selected points are looked up by their ids, and no cutoff is searched for.
 LOOKED_UP_MAX = 4096
-#: The scores of this many parts are read at once. Those of a large region take about 70 MB meanwhile.
-SCORES_AT_ONCE = 6
-
-
-def scores_of(rows: pa.Table | pa.RecordBatch) -> tuple[np.ndarray, np.ndarray]:
-    """Each row's score, and whether its reason is "local"."""
-    return rows["score"].to_numpy(), np.asarray(pc.is_in(rows["reason"], pa.array(["local"])))
-
-
-def scores_at(rows: pa.Table, positions: np.ndarray) -> tuple[np.ndarray, np.ndarray]:
-    """The same, at some ascending positions. Arrow's own `take` would first copy the whole table."""
-    if not len(positions):
-        return np.zeros(0, np.float32), np.zeros(0, bool)
-    batches = rows.to_batches()
-    starts = np.cumsum([0, *map(len, batches)])[:-1]
-    runs = zip(batches, starts, np.split(positions, np.searchsorted(positions, starts[1:])), strict=True)
-    return scores_of(pa.Table.from_batches(batch.take(run - start) for batch, start, run in runs if len(run)))
 
 
 def reasons(is_local: np.ndarray) -> pa.Array:
@@ -164,12 +147,6 @@ def _batch_names(result: Rankable, given: str | Sequence[str]) -> list[str]:
     return [own for own in known if any(fnmatchcase(own, name) for name in names)]
 
 
-def _kept_in(result: Rankable, names: Sequence[str], batches: Sequence[str]) -> Iterator[pa.Table]:
-    """`id` and these kept columns, for the points of `batches`, or of all if it is empty."""
-    for batch in batches or [None]:
-        yield from result.kept(names, batch)
-
-
 def _select(result: Rankable, tests: Filter, batches: Sequence[str]) -> tuple[IdSet | None, int]:
     """The ids that pass the filter, unless they are too many; and their count."""
 
@@ -177,9 +154,11 @@ def _select(result: Rankable, tests: Filter, batches: Sequence[str]) -> tuple[Id
         return tests.passing(piece)["id"].to_numpy().astype(np.uint64)
 
     parts, count = [], 0
-    for ids in in_parallel(
-        passing, _kept_in(result, [name for name in tests.columns if name != "id"], batches), 4
-    ):
+    names, among = (
+        [name for name in tests.columns if name != "id"],
+        tests.among(result.report.get("kept") or {}),
+    )
+    for ids in in_parallel(passing, result.kept(names, batches, among), 4):
         count += len(ids)
         parts = [*parts, ids] if count <= SELECTED_MAX else []
     return IdSet(np.concatenate(parts)) if parts else None, count
@@ -199,7 +178,7 @@ def _leaders(result: Rankable, count: int, selected: IdSet | None) -> pa.Table:
             table = table.take(selected.find(ids)[0])
         return _best(table, count).append_column("part", pa.repeat(part, min(count, len(table))))
 
-    best = named((0, np.zeros(0, np.intp), np.zeros(0, np.float32), np.zeros(0, bool)))
+    best = named((0, *Scores.none()))
     if selected is not None and len(selected) <= LOOKED_UP_MAX:
         return _best(pa.concat_tables([best, *in_parallel(named, _looked_up(result, selected.ids))]), count)
     while len(best) < count:
@@ -219,29 +198,25 @@ def _leaders(result: Rankable, count: int, selected: IdSet | None) -> pa.Table:
 def _looked_up(result: Rankable, ids: np.ndarray) -> Iterator[tuple]:
     """For each part that has any of `ids`: its number, and their positions, scores and reasons."""
 
-    def read(part: int) -> tuple:
-        positions = result.find(part, ids)
-        return (part, positions, *scores_at(result.scores_in(part), positions)) if len(positions) else ()
-
-    return filter(None, in_parallel(read, range(result.part_count), SCORES_AT_ONCE))
+    return in_parallel(
+        lambda found: (found[0], *result.scores_at(*found)), result.find(ids), result.parts_at_once
+    )
 
 
 def _contenders(result: Rankable, depth: int) -> Iterator[tuple]:
     """For each part: its number, and the positions, scores and reasons of at least its share of the `depth` highest."""
 
     def read(part: int) -> tuple:
-        rows = result.scores_in(part)
-        scores, least = rows["score"].to_numpy(), cutoff
-        if depth <= CONTENDERS_MAX and np.count_nonzero(scores >= least) > depth:
-            least = np.partition(scores, -depth)[-depth]
-        positions = np.flatnonzero(scores >= least)
-        return part, positions, *scores_at(rows, positions)
+        return part, *result.highest_scores(part, count, float(cutoff))
 
     def pruned(contender: tuple) -> tuple:
         return contender[0], *(column[contender[2] >= cutoff] for column in contender[1:])
 
-    cutoff, held, size, limit = np.float32(-np.inf), [], 0, 2 * depth
-    for part, contender in enumerate(in_parallel(read, range(result.part_count), SCORES_AT_ONCE), 1):
+    count = depth if depth <= CONTENDERS_MAX else result.report["points"]
+    # Until there is a cutoff, each part that is being read may give `count` rows.
+    width = min(result.parts_at_once, max(WHOLE_PARTS_AT_ONCE, CONTENDERS_MAX // max(count, 1)))
+    cutoff, held, size, limit = np.finfo(np.float32).min, [], 0, 2 * depth
+    for part, contender in enumerate(in_parallel(read, range(result.part_count), width), 1):
         if depth > CONTENDERS_MAX:
             yield contender
             continue
@@ -269,7 +244,8 @@ def columns_of(
         return piece.set_column(0, "id", piece["id"].cast(pa.uint64()))
 
     wanted = IdSet(ids.copy())
-    return pa.concat_tables(in_parallel(among, _kept_in(result, kept_names(result.report), batches), 4))
+    pieces = result.kept(kept_names(result.report), batches, Among("id", wanted.ids))
+    return pa.concat_tables(in_parallel(among, pieces, 4))
 
 
 def with_kept_columns(result: Rankable, leaders: pa.Table, tests: Filter, batches: Sequence[str]) -> pa.Table:
@@ -320,15 +296,12 @@ def _lists(result: Rankable, listed: pa.Table) -> pa.Table:
 def rows_of(result: Rankable, ids: np.ndarray) -> pa.Table:
     """The rows of a few `ids`, in no order."""
 
-    def read(part: int) -> pa.Table:
-        positions = result.find(part, ids)
-        return result.rows_at(part, positions).cast(schema) if len(positions) else schema.empty_table()
-
     schema = row_schema(result.report)
-    return pa.concat_tables(in_parallel(read, range(result.part_count)))
+    tables = in_parallel(lambda found: result.rows_at(*found).cast(schema), result.find(ids))
+    return pa.concat_tables([schema.empty_table(), *tables])
 
 
-class TableRows:
+class TableRows(Rankable):
     """The `Rankable` of a result in memory."""
 
     name, part_count, has_batches = "this result", 1, False
@@ -348,10 +321,13 @@ class TableRows:
         """The rows at those positions, without scores or kept columns."""
         return self._table.select(row_schema(self.report).names).take(positions)
 
-    def find(self, part: int, ids: np.ndarray) -> np.ndarray:
+    def find(self, ids: np.ndarray) -> Iterator[tuple[int, np.ndarray]]:
         """The positions of those of `ids` that are in the table."""
-        return np.flatnonzero(np.isin(self._table["id"].to_numpy().astype(np.uint64), ids))
+        if len(positions := np.flatnonzero(np.isin(self._table["id"].to_numpy().astype(np.uint64), ids))):
+            yield 0, positions
 
-    def kept(self, names: Sequence[str], batch: str | None = None) -> Iterator[pa.Table]:
+    def kept(
+        self, names: Sequence[str], batches: Sequence[str] = (), among: Among | None = None
+    ) -> Iterator[pa.Table]:
         """`id` and these kept columns, in one piece."""
         yield self._table.select(["id", *names])

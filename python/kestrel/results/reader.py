@@ -1,7 +1,7 @@
 """How the rows of a result are read, wherever they lie."""
 
 from collections.abc import Iterator, Sequence
-from typing import Any, Protocol
+from typing import Any, NamedTuple, Protocol
 
 import numpy as np
 import pyarrow as pa
@@ -9,9 +9,35 @@ import pyarrow.compute as pc
 import pyarrow.parquet as pq
 
 from kestrel.core.result_format import id_type_of
+from kestrel.results.nearest import Nearest
 
 #: In place of a part's runs of members: each of its rows is a copy of its first neighbour, and in that point's group.
 COPIES = np.zeros((0, 3), np.int64)
+#: The scores of this many whole parts are read at once. Those of a large region take about 70 MB meanwhile.
+WHOLE_PARTS_AT_ONCE = 6
+
+
+class Scores(NamedTuple):
+    """Those of some rows of one part."""
+
+    positions: np.ndarray
+    values: np.ndarray
+    #: Whether each reason is "local".
+    is_local: np.ndarray
+
+    @classmethod
+    def none(cls) -> "Scores":
+        """Those of no row."""
+        return cls(np.zeros(0, np.intp), np.zeros(0, np.float32), np.zeros(0, bool))
+
+
+class Among(NamedTuple):
+    """The rows that have any of some values in one column."""
+
+    column: str
+    #: The values as uint64: integers as their bits, and text or bytes as their `keys.hashes`.
+    numbers: np.ndarray
+    is_hashed: bool = False
 
 
 class Rankable(Protocol):
@@ -21,23 +47,42 @@ class Rankable(Protocol):
     #: What to call it in errors.
     name: str
     part_count: int
-    #: Whether `kept` can tell the batches apart.
+    #: Whether it has its batches: their vectors, and which of them each point came in.
     has_batches: bool
+    #: How many parts to ask at once for a few of their rows.
+    parts_at_once: int = WHOLE_PARTS_AT_ONCE
 
     def scores_in(self, part: int) -> pa.Table:
         """The columns `score` and `reason`."""
 
-    def ids_at(self, part: int, positions: np.ndarray) -> np.ndarray:
+    def scores_at(self, part: int, positions: np.ndarray) -> Scores:
         """Positions ascend, here and below."""
+        return _taken(self.scores_in(part), positions)
+
+    def highest_scores(self, part: int, count: int, least: float) -> Scores:
+        """The part's `count` highest, and all that tie with them, but none under `least`."""
+        rows = self.scores_in(part)
+        scores = rows["score"].to_numpy()
+        if np.count_nonzero(scores >= least) > count:
+            least = np.partition(scores, -count)[-count]
+        return _taken(rows, np.flatnonzero(scores >= least))
+
+    def ids_at(self, part: int, positions: np.ndarray) -> np.ndarray:
+        """The column `id`."""
 
     def rows_at(self, part: int, positions: np.ndarray) -> pa.Table:
         """The columns `id`, `neighbors` and `distances`."""
 
-    def find(self, part: int, ids: np.ndarray) -> np.ndarray:
-        """The positions of those of `ids` that are in this part."""
+    def find(self, ids: np.ndarray) -> Iterator[tuple[int, np.ndarray]]:
+        """Each part that has any of `ids`, with their positions in it."""
 
-    def kept(self, names: Sequence[str], batch: str | None = None) -> Iterator[pa.Table]:
-        """`id` and these kept columns, for every point of one batch or of all."""
+    def kept(
+        self, names: Sequence[str], batches: Sequence[str] = (), among: Among | None = None
+    ) -> Iterator[pa.Table]:
+        """`id` and these kept columns, in at least one piece, for the points of `batches`, or of all if it is empty.
+
+        Rows that are not `among` those wanted may be left out.
+        """
 
 
 class RowReader(Rankable, Protocol):
@@ -46,14 +91,31 @@ class RowReader(Rankable, Protocol):
     def members_in(self, part: int) -> np.ndarray | None:
         """The part's `member_runs`."""
 
-    def points(self) -> Iterator[pa.Table]:
-        """`id` and `vector` of all the job's points. Raises `InputError` if it does not have them."""
+    def nearest(self, queries: np.ndarray, k: int) -> Nearest:
+        """The first `k` of the job's points for each row of `queries`. It needs `has_batches`."""
+        raise NotImplementedError
 
     def notes_of(self, part: int) -> dict[bytes, bytes]:
         """The key-value metadata of the file that has the part's scores."""
 
     def first_neighbors(self, part: int) -> tuple[np.ndarray, np.ndarray]:
         """The id of each of the part's rows, and that of its first neighbour."""
+
+
+def scores_of(rows: pa.Table | pa.RecordBatch) -> tuple[np.ndarray, np.ndarray]:
+    """Each row's score, and whether its reason is "local"."""
+    return rows["score"].to_numpy(), np.asarray(pc.is_in(rows["reason"], pa.array(["local"])))
+
+
+def _taken(rows: pa.Table, positions: np.ndarray) -> Scores:
+    """Arrow's own `take` would first copy the whole table."""
+    if not len(positions):
+        return Scores.none()
+    batches = rows.to_batches()
+    starts = np.cumsum([0, *map(len, batches)])[:-1]
+    runs = zip(batches, starts, np.split(positions, np.searchsorted(positions, starts[1:])), strict=True)
+    taken = pa.Table.from_batches(batch.take(run - start) for batch, start, run in runs if len(run))
+    return Scores(positions, *scores_of(taken))
 
 
 def member_runs(footer: pq.FileMetaData) -> np.ndarray | None:

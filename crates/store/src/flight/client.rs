@@ -20,7 +20,8 @@ use super::{Credentials, Peer, download};
 use crate::frame::{BLOB_SCHEMA, CHUNK_BYTES, Frame, encode_schema};
 use crate::index::Index;
 use crate::{
-    Checksum, Durability, ErrorKind, Folder, Listed, Name, Result, Row, Sections, Space, Stat, StoreError,
+    Checksum, Durability, ErrorKind, Folder, Listed, Name, Result, Row, Scan, Scanned, Sections, Space, Stat,
+    StoreError,
 };
 
 /// Outlasts two lost SYNs.
@@ -281,6 +282,17 @@ impl Client {
         stop: Stop,
     ) -> Result<Vec<u64>> {
         self.command(peer, Command::ReadIds { file, runs }, stop)
+    }
+
+    /// See [`Folder::scan`].
+    pub fn scan(
+        &self,
+        peer: &Peer,
+        files: Vec<(Name, Checksum)>,
+        scan: Scan,
+        stop: Stop,
+    ) -> Result<Vec<Scanned>> {
+        self.command(peer, Command::Scan { files, scan }, stop)
     }
 
     /// See [`Folder::space`].

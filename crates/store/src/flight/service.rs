@@ -301,6 +301,7 @@ impl Node {
             Command::FindRow { .. }
             | Command::FindIds { .. }
             | Command::ReadIds { .. }
+            | Command::Scan { .. }
             | Command::ReadRows { .. } => (&[Gate::Salvage], Lane::Slow),
         };
         self.expect_gate(other_gates)?;
@@ -328,6 +329,7 @@ fn perform(command: Command, node: &Node) -> Bytes {
         Command::ReadRows { file, positions } => wire::encode(&folder.read_rows(&file, &positions)),
         Command::FindIds { file, ids } => wire::encode(&folder.find_ids(&file, ids)),
         Command::ReadIds { file, runs } => wire::encode(&folder.read_ids(&file, &runs)),
+        Command::Scan { files, scan } => wire::encode(&folder.scan(&files, &scan)),
         Command::Confirm(files) => wire::encode(&folder.confirm(&files)),
         Command::Copy { name, checksum, sources, durability } => {
             let client = node.client.get_or_init(|| Client::new(node.config.credentials.clone())).clone();

@@ -13,7 +13,7 @@ use tonic::{Code, Status};
 
 use super::Peer;
 use crate::frame::{FRAME_BYTES_MAX, Frame};
-use crate::{Checksum, Durability, ErrorKind, Name, Result, Stat, StoreError};
+use crate::{Checksum, Durability, ErrorKind, Name, Result, Scan, Stat, StoreError};
 
 pub const WIRE_VERSION: &str = "1";
 pub const VERSION_HEADER: &str = "kestrel-version";
@@ -65,6 +65,7 @@ pub enum Command {
     ReadRows { file: (Name, Checksum), positions: Vec<usize> },
     FindIds { file: (Name, Checksum), ids: Vec<u64> },
     ReadIds { file: (Name, Checksum), runs: Vec<(u32, u32)> },
+    Scan { files: Vec<(Name, Checksum)>, scan: Scan },
     Confirm(Vec<(Name, Checksum)>),
     Copy { name: Name, checksum: Checksum, sources: Vec<Peer>, durability: Durability },
     Delete(Vec<Name>),

@@ -1,6 +1,7 @@
 """Reads durable files from whichever copy is good. Needs only etcd's reads, and the stores."""
 
 import contextlib
+import copy
 import threading
 import time
 from collections import defaultdict
@@ -36,11 +37,20 @@ class SealedFolder:
     def __init__(self, config: Config, etcd: Etcd, folder: str, owner: str, remedy: str):
         """`owner` and `remedy` word the error for a file that is lost."""
         self.folder = folder
-        self._etcd, self._client, self._owner, self._remedy = etcd, config.store_client(), owner, remedy
+        self._etcd, self.client, self._owner, self._remedy = etcd, config.store_client(), owner, remedy
         self._refreshing, self._refreshed = threading.Lock(), float("-inf")
         self._outage: UnavailableError | None = None
         self._refresh()
         self.files = list(self._located.values())
+
+    def sibling(self, folder: str, owner: str, remedy: str) -> "SealedFolder":
+        """Another folder, which shares this one's connections and starts with its view of the nodes."""
+        other = copy.copy(self)
+        other.folder, other._owner, other._remedy = folder, owner, remedy
+        other._refreshing, other._refreshed = threading.Lock(), float("-inf")
+        other.files = catalog.locate(self._etcd, folder)
+        other._located = {file.name: file for file in other.files}
+        return other
 
     def file(self, name: str) -> DurableFile:
         """The folder's file of that name."""
@@ -50,37 +60,36 @@ class SealedFolder:
         """The whole file, checked against its manifest."""
         path = file.path(self.folder)
         return self._from_any(
-            file, lambda peers: self._client.get(peers, path, file.checksum), self._deadline()
+            file, lambda peers: self.client.get(peers, path, file.checksum), self._deadline()
         )
 
     def read_rows(self, file: DurableFile, positions: list[int]) -> list[Row]:
         """Some rows of a result file, ascending, without moving the rest."""
-        step, rows = self._client.ROWS_READ_MAX, []
+        step, rows = self.client.ROWS_READ_MAX, []
         for start in range(0, len(positions), step):
-            rows += self._ask(self._client.read_rows, file, positions=positions[start : start + step])
+            rows += self._ask(self.client.read_rows, file, positions=positions[start : start + step])
         return rows
 
     def read_ids(self, file: DurableFile, positions) -> bytes:
         """The ids at an array of ascending positions in a result file or a shard, as little-endian uint64."""
-        step, ids = self._client.IDS_READ_MAX, []
+        step, ids = self.client.IDS_READ_MAX, []
         for start in range(0, len(positions), step):
             some = positions[start : start + step].astype("uint32")
-            ids.append(self._ask(self._client.read_ids, file, positions=some))
+            ids.append(self._ask(self.client.read_ids, file, positions=some))
         return b"".join(ids)
 
-    def find_ids(self, file: DurableFile, ids: list[int]) -> list[int]:
-        """The positions in a result file of those of a few `ids` that it holds."""
-        return self._ask(self._client.find_ids, file, ids=ids)
-
     def _ask(self, call: Callable[..., Answer], file: DurableFile, **question) -> Answer:
-        ask = partial(call, file=self._named(file), **question)
-        return self._from_any(file, partial(_first_answer, ask), self._deadline())
+        return self.ask_any(file, partial(call, file=self._named(file), **question))
+
+    def ask_any(self, file: DurableFile, ask: Callable[[Peer], Answer]) -> Answer:
+        """What `ask` gets from the first of the file's holders that can answer."""
+        return self._from_any(file, partial(first_answer, ask), self._deadline())
 
     def find_row(self, files: list[DurableFile], point: int) -> Place | None:
         """Has each node search its share of these result files."""
         shares, deadline = defaultdict(list), self._deadline()
         for file in files:
-            shares[next(iter(self._peers(self._located[file.name])), None)].append(file)
+            shares[next(iter(self.peers(self._located[file.name])), None)].append(file)
 
         # A node that has missed a last try gets no other, or the wait would grow with the number of its files.
         given_up: dict[Peer, _native.StoreError] = {}
@@ -115,14 +124,14 @@ class SealedFolder:
         return None
 
     def _find_on(self, files: list[DurableFile], point: int, peer: Peer) -> Place | None:
-        found = self._client.find_row(peer, [self._named(file) for file in files], point)
+        found = self.client.find_row(peer, [self._named(file) for file in files], point)
         return found and (files[found[0]], found[1])
 
     def _find_in(
         self, file: DurableFile, ask: Callable[[Peer], Place | None], deadline: float
     ) -> Place | KestrelError | None:
         try:
-            return self._from_any(file, partial(_first_answer, ask), deadline)
+            return self._from_any(file, partial(first_answer, ask), deadline)
         except (DataLostError, UnavailableError) as error:
             return error
 
@@ -135,7 +144,7 @@ class SealedFolder:
         while True:
             # Asked before the read: after a long wait for a stuck disk, the copies deserve another look.
             file, errors, is_last_try = self._located[file.name], [], time.monotonic() > deadline
-            if peers := self._peers(file):
+            if peers := self.peers(file):
                 try:
                     return read(peers)
                 except _native.StoreError as error:
@@ -161,12 +170,18 @@ class SealedFolder:
         """Long enough for a node to restart."""
         return time.monotonic() + self._etcd.patience
 
-    def _peers(self, file: DurableFile) -> list[Peer]:
+    def peers(self, file: DurableFile) -> list[Peer]:
         """Its holders that run, the likeliest to answer first."""
         members, failing = self._members, self._failing
         running = [members.get(node) or failing.get(node) for node in file.nodes]
         peers = [node.peer for node in running if node]
-        return sorted(peers, key=lambda peer: (peer[0] in failing, self._client.suspects(peer)))
+        return sorted(peers, key=lambda peer: (peer[0] in failing, self.client.suspects(peer)))
+
+    def sound_peers(self, file: DurableFile) -> list[Peer]:
+        """Those of them that have shown no fault of late."""
+        return [
+            peer for peer in self.peers(file) if not (peer[0] in self._failing or self.client.suspects(peer))
+        ]
 
     def _refresh(self) -> None:
         """Threads that come together share one look, and its failure, or each would wait for etcd in its turn."""
@@ -184,7 +199,8 @@ class SealedFolder:
                 raise self._outage
 
 
-def _first_answer(ask: Callable[[Peer], Answer], peers: list[Peer]) -> Answer:
+def first_answer(ask: Callable[[Peer], Answer], peers: list[Peer]) -> Answer:
+    """Asks each peer in turn, until one answers."""
     errors = []
     for peer in peers:
         try:

@@ -74,7 +74,7 @@ class JobResult(Questions):
         """What `outliers` and the report read."""
         from kestrel.cluster.storage.stored_rows import StoredRows
 
-        return StoredRows(self._config, self._etcd, self.report, self._folder, self._files)
+        return StoredRows(self._etcd, self.report, self._folder, self._files)
 
     @contextlib.contextmanager
     def _fetching(self, files: list[DurableFile]) -> Iterator[Callable[[DurableFile], bytes]]:

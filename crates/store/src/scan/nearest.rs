@@ -1,0 +1,85 @@
+//! Searching a node's shards for the nearest points to a few queries.
+
+use std::collections::HashMap;
+
+use arrow_array::RecordBatch;
+use arrow_array::cast::AsArray;
+use arrow_array::types::Float32Type;
+use kestrel_search::OnePass;
+use parquet::arrow::arrow_reader::ParquetRecordBatchReaderBuilder;
+use parquet::errors::ParquetError;
+use rustc_hash::FxHashSet;
+use serde::{Deserialize, Serialize};
+
+use super::Packed;
+use crate::lookup::{BlobCursor, ids};
+use crate::{ErrorKind, Name, Result};
+
+/// The most coordinates of all queries together, which bounds the work for each point.
+const COORDS_MAX: usize = 1 << 17;
+/// The most neighbours of all queries together, which bounds the answer.
+const NEIGHBOURS_MAX: usize = 1 << 16;
+/// The coordinates that are decoded at a time.
+const BATCH_COORDS: usize = 1 << 15;
+
+/// The queries, and what each wants.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Nearest {
+    /// A row of float32 for each.
+    queries: Packed,
+    /// For each, the float64 squared distance beyond which it wants no point.
+    limits: Packed,
+    k: usize,
+    /// The ids that do not count, by the folder of their shards.
+    left_out: HashMap<String, Packed>,
+}
+
+/// A [`Nearest`] on its way through some shards.
+pub struct Search<'a> {
+    asked: &'a Nearest,
+    dim: usize,
+    pass: OnePass,
+}
+
+impl<'a> Search<'a> {
+    pub fn new(asked: &'a Nearest) -> Result<Self> {
+        let (queries, limits) = (asked.queries.values::<f32>(), asked.limits.values::<f64>());
+        if !(1..=COORDS_MAX).contains(&queries.len())
+            || !(1..=NEIGHBOURS_MAX).contains(&limits.len().saturating_mul(asked.k))
+            || queries.len() % limits.len() != 0
+        {
+            return Err(ErrorKind::Invalid.because(format_args!(
+                "give whole queries, with up to {COORDS_MAX} coordinates and {NEIGHBOURS_MAX} neighbours in all"
+            )));
+        }
+        let dim = queries.len() / limits.len();
+        Ok(Self { asked, dim, pass: OnePass::new(dim, queries, &limits, asked.k) })
+    }
+
+    /// Searches one more shard.
+    pub fn read(&mut self, name: &Name, blob: &BlobCursor) -> parquet::errors::Result<()> {
+        let left_out = name.as_str().rsplit_once('/').and_then(|(folder, _)| self.asked.left_out.get(folder));
+        let left_out = FxHashSet::from_iter(left_out.into_iter().flat_map(Packed::values::<u64>));
+        let reader = ParquetRecordBatchReaderBuilder::try_new(blob.clone())?;
+        for batch in reader.with_batch_size(BATCH_COORDS.div_ceil(self.dim).next_multiple_of(64)).build()? {
+            let batch = batch?;
+            let points =
+                ids(&batch).zip(coords(&batch)).filter(|(ids, coords)| coords.len() == ids.len() * self.dim);
+            let (ids, coords) =
+                points.ok_or_else(|| ParquetError::General("not a shard of that dimension".into()))?;
+            self.pass.offer(ids, coords, |id| !left_out.contains(&id));
+        }
+        Ok(())
+    }
+
+    /// For each point found: its query's row, its id and its squared distance.
+    pub fn lists(&self) -> Vec<Packed> {
+        let (queries, ids, squares): (Vec<_>, Vec<_>, Vec<_>) = self.pass.found().collect();
+        vec![Packed::of(&queries), Packed::of(&ids), Packed::of(&squares)]
+    }
+}
+
+fn coords(batch: &RecordBatch) -> Option<&[f32]> {
+    let vectors = batch.column_by_name("vector")?.as_list_opt::<i32>()?;
+    Some(vectors.values().as_primitive_opt::<Float32Type>()?.values())
+}
