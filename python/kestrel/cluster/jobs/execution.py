@@ -25,6 +25,7 @@ from kestrel.cluster.etcd import Clause, Entry, Get, Leadership, Modified, Put, 
 from kestrel.cluster.jobs import question, remake, sizing
 from kestrel.cluster.jobs.client import queue_writes
 from kestrel.cluster.jobs.commit import commit_writes, have_vanished, wait_at_the_gate
+from kestrel.cluster.jobs.early_check import EarlyCheck
 from kestrel.cluster.jobs.progress import Publisher
 from kestrel.cluster.jobs.repeated_keys import RepeatedKey, TurnEnded, refuse_repeated_keys
 from kestrel.cluster.membership import is_unchanged
@@ -124,8 +125,16 @@ class Execution:
             return
         publisher = Publisher(self._context, job.id, lambda: self._guards(job), earlier)
         relocated_at, lacks_stand_in = 0.0, threading.Event()
-        with contextlib.closing(driver.steps()) as steps, contextlib.closing(publisher):
+        early_check = EarlyCheck()
+        if not (is_takeover or job.options.get("on_repeat")):
+            early_check.start(self._context, snapshot)
+        with (
+            contextlib.closing(driver.steps()) as steps,
+            contextlib.closing(publisher),
+            contextlib.closing(early_check),
+        ):
             for _ in steps:
+                driver.ending = driver.ending or early_check.ending
                 if is_over(job) or lacks_stand_in.is_set():
                     driver.has_successor = self._goes_on(job)
                     return

@@ -2,7 +2,7 @@
 
 import tempfile
 import time
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Sequence
 from pathlib import Path
 from typing import TYPE_CHECKING, TypeVar
 
@@ -14,13 +14,17 @@ from kestrel.errors import JobFailedError, UnavailableError
 from kestrel.io.kept_files import first_row_number
 
 if TYPE_CHECKING:
+    import numpy as np
     import pyarrow as pa
 
     from kestrel.io.keys import Repeat
 
 Answer = TypeVar("Answer")
+Place = tuple[Batch, SealedFolder, DurableFile]
 
 _FILES_AT_ONCE = 4
+#: Different keys share a hash about once in thirty jobs of a billion points, so among this many there is a true repeat.
+_SUSPECTS_MAX = 1 << 16
 #: How the records' names of the types that a key may have begin.
 _KEY_TYPES = ("string", "binary", "fixed_size_binary", "extension<arrow.uuid>")
 
@@ -62,6 +66,7 @@ class BatchReader:
 
     def __init__(self, context: Context, dataset: str, is_over: Callable[[], bool]):
         self._context, self._dataset, self._is_over = context, dataset, is_over
+        self._first: SealedFolder | None = None
 
     def is_keyed(self, batch: Batch) -> bool:
         """Whether its first kept column stands in for ids."""
@@ -75,7 +80,7 @@ class BatchReader:
 
         folder = self.folder(batch)
         shard = next(filter(is_shard, folder.files))
-        some_id = self.patiently(batch, lambda: folder.read_ids(shard, np.zeros(1)))
+        some_id = self.patiently(lambda: folder.read_ids(shard, np.zeros(1)))
         return int.from_bytes(some_id, "little") - first_row_number(batch.digest) in range(batch.points)
 
     def has_key(self, batch: Batch) -> bool:
@@ -99,21 +104,55 @@ class BatchReader:
             return None
         from kestrel.io import keys
 
-        def files() -> Iterator[tuple[Batch, SealedFolder, DurableFile]]:
-            for batch in batches:
-                folder = self.folder(batch)
-                yield from ((batch, folder, file) for file in folder.files if not is_shard(file))
-
-        def keys_in(place: tuple[Batch, SealedFolder, DurableFile]) -> list[tuple[str, "pa.Array"]]:
+        def keys_in(place: Place) -> list[tuple[str, "pa.Array"]]:
             table = self.table(*place, [place[0].kept_order[0]])
             return [(_owner(place[0]), chunk) for chunk in table.column(0).chunks]
 
         def read() -> Iterator[tuple[str, "pa.Array"]]:
-            return (run for runs in in_parallel(keys_in, files(), _FILES_AT_ONCE) for run in runs)
+            return (run for runs in in_parallel(keys_in, places, _FILES_AT_ONCE) for run in runs)
 
+        places, _ = self.suspects(batches, _SUSPECTS_MAX, in_shards=False)
         return self.with_scratch(
-            lambda folder: keys.find_repeat(read, sum(batch.points for batch in batches), folder)
+            lambda folder: keys.find_repeat(read, sum(place[2].rows for place in places), folder)
         )
+
+    def suspects(
+        self, batches: Sequence[Batch], most: int, *, in_shards: bool
+    ) -> "tuple[list[Place], np.ndarray | None]":
+        """The files that hold ids which repeat, or else keys whose hashes do; and up to `most` of those numbers.
+
+        The stores cannot hash a decimal key. Then every file is a suspect, and there are no numbers.
+        """
+        from kestrel.cluster.jobs.shared_numbers import shared_numbers
+        from kestrel.cluster.storage.scans import Held, key, packed, scan
+
+        def search() -> "tuple[list[Place], np.ndarray]":
+            files, rows = [Held.of(*place[1:]) for place in places], sum(batch.points for batch in batches)
+            column = key(min(names), is_hashed=not in_shards)
+            if not len(numbers := shared_numbers(self._context, files, rows, column, most, self._go_on)):
+                return [], numbers
+            answers = scan(folders[0].client, files, {"find": [column, packed(numbers)]}.copy)
+            return [
+                places[at] for at in sorted(at for at, (positions,) in answers if len(positions))
+            ], numbers
+
+        folders = [self.folder(batches[0]), *in_parallel(self.folder, batches[1:])]
+        places = [
+            (*pair, file)
+            for pair in zip(batches, folders, strict=True)
+            for file in pair[1].files
+            if is_shard(file) == in_shards
+        ]
+        names = {"id"} if in_shards else {batch.kept_order[0] for batch in batches}
+        if len(names) > 1 or not (
+            in_shards or all(batch.kept[min(names)].startswith(_KEY_TYPES) for batch in batches)
+        ):
+            return places, None
+        return self.patiently(search)
+
+    def _go_on(self) -> None:
+        if self._is_over():
+            raise TurnEnded
 
     def with_scratch(self, search: Callable[[Path], Answer]) -> Answer:
         """Gives `search` a folder with room for 8 bytes a point."""
@@ -135,17 +174,20 @@ class BatchReader:
         """The batch's files."""
         owner = f"{_owner(batch)} of dataset {self._dataset}"
         remedy = f"`kestrel drop {self._dataset} {batch.name}`, ingest it again, and run under a new job id"
-        return SealedFolder(self._context.config, self._context.etcd, batch.folder, owner, remedy)
+        if not self._first:
+            self._first = SealedFolder(self._context.config, self._context.etcd, batch.folder, owner, remedy)
+            return self._first
+        return self._first.sibling(batch.folder, owner, remedy)
 
     def table(self, batch: Batch, folder: SealedFolder, file: DurableFile, names: list[str]) -> "pa.Table":
         """These columns of one of the batch's files."""
         import pyarrow as pa
         import pyarrow.parquet as pq
 
-        data = self.patiently(batch, lambda: folder.fetch(file))
+        data = self.patiently(lambda: folder.fetch(file))
         return pq.ParquetFile(pa.BufferReader(data)).read(names, use_threads=False)
 
-    def patiently(self, batch: Batch, read: Callable[[], Answer]) -> Answer:
+    def patiently(self, read: Callable[[], Answer]) -> Answer:
         """Tries `read` again for as long as a job may stall."""
         deadline = time.monotonic() + self._context.config.settings.stall_seconds
         while not self._is_over():
@@ -154,6 +196,6 @@ class BatchReader:
             except UnavailableError as error:
                 if time.monotonic() > deadline:
                     raise JobFailedError(
-                        f"the keys of {_owner(batch)} cannot be checked for repeats: {error}"
+                        f"dataset {self._dataset} cannot be checked for repeats: {error}"
                     ) from None
         raise TurnEnded

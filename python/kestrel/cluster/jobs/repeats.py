@@ -18,6 +18,7 @@ from kestrel.cluster.context import Context
 from kestrel.cluster.jobs.repeated_keys import BatchReader
 from kestrel.cluster.redundancy import Redundancy
 from kestrel.cluster.storage.reading import SealedFolder
+from kestrel.cluster.storage.scans import Held, key, packed, scan
 from kestrel.core.parallel import in_parallel
 from kestrel.core.text import texts
 from kestrel.errors import JobFailedError, UnavailableError
@@ -39,6 +40,8 @@ class Repeat(NamedTuple):
     id: int
     #: Its id or its key, as an error shows it.
     name: str
+    #: The first batch that has it.
+    earlier: str
 
 
 class _Piece(NamedTuple):
@@ -51,7 +54,7 @@ class _Piece(NamedTuple):
 
 
 class Repeats:
-    """The repeats in one snapshot. Making one reads every id or key, with 8 bytes for each on this node's disk.
+    """The repeats in one snapshot. Making one has the nodes go through every id or key.
 
     It stops once it has found more than `REPEATS_MAX`. Every method raises `TurnEnded` once `is_over`.
     """
@@ -69,11 +72,7 @@ class Repeats:
 
     def _among(self, batches: Sequence[Batch], *, in_shards: bool) -> Iterator[Repeat]:
         def read() -> Iterator[_Piece]:
-            folders = ((batch, self._reader.folder(batch)) for batch in batches)
-            files = (
-                (*pair, file) for pair in folders for file in pair[1].files if is_shard(file) == in_shards
-            )
-            return in_parallel(lambda place: self._piece(*place), files, _FILES_AT_ONCE)
+            return in_parallel(lambda place: self._piece(*place), places, _FILES_AT_ONCE)
 
         def suspects(scratch: Path) -> np.ndarray:
             runs = keys.repeated_numbers(
@@ -84,20 +83,23 @@ class Repeats:
             )
 
         # `ingest` has looked within each batch.
-        if len(batches) < 2 or not len(numbers := IdSet(self._reader.with_scratch(suspects))):
+        if len(batches) < 2:
             return
-        seen = set()
+        places, shared = self._reader.suspects(batches, 2 * REPEATS_MAX, in_shards=in_shards)
+        if not len(numbers := IdSet(self._reader.with_scratch(suspects) if shared is None else shared)):
+            return
+        seen: dict[str, str] = {}
         for piece in read():
             rows, _ = numbers.find(piece.numbers)
             for point, name in zip(piece.ids[rows].tolist(), texts(piece.names.take(rows)), strict=True):
                 if name in seen:
-                    yield Repeat(piece.batch, point, name if in_shards else repr(name))
-                seen.add(name)
+                    yield Repeat(piece.batch, point, name if in_shards else repr(name), seen[name])
+                seen.setdefault(name, piece.batch)
 
     def _piece(self, batch: Batch, folder: SealedFolder, file: DurableFile) -> _Piece:
         if is_shard(file):
             ids = np.frombuffer(
-                self._reader.patiently(batch, lambda: folder.read_ids(file, np.arange(file.rows))), np.uint64
+                self._reader.patiently(lambda: folder.read_ids(file, np.arange(file.rows))), np.uint64
             )
             return _Piece(batch.name, ids, pa.array(ids), ids)
         rows = self._reader.table(batch, folder, file, ["id", batch.kept_order[0]]).drop_null()
@@ -129,9 +131,11 @@ class Repeats:
             if batch.name in by_batch
         }
 
+        holding = self._shards_holding({name: source for name, (_, source) in sources.items()})
+
         def without(numbered: tuple[int, Shard]) -> tuple[Shard | None, list[int]]:
             number, shard = numbered
-            if shard.batch not in sources:
+            if number not in holding:
                 return shard, []
             (batch, source), unwanted = sources[shard.batch], np.array(by_batch[shard.batch], np.uint64)
             ids = self._piece(batch, source, shard.file).ids
@@ -141,7 +145,7 @@ class Repeats:
             rows = self._reader.table(batch, source, shard.file, ["id", "vector"]).filter(~is_repeat)
             data, name = inputs.from_memory(rows).shard(0, len(rows)), f"stand-in-{number:05}.parquet"
             file = self._reader.patiently(
-                batch, lambda: self._store(folder, shard.file._replace(name=name, rows=len(rows)), data)
+                lambda: self._store(folder, shard.file._replace(name=name, rows=len(rows)), data)
             )
             return Shard(shard.batch, folder, file), ids[is_repeat].tolist()
 
@@ -155,6 +159,21 @@ class Repeats:
             if ids
         ]
         return replace(snapshot, batches=batches, shards=[shard for shard, _ in outcomes if shard]), notes
+
+    def _shards_holding(self, folders: dict[str, SealedFolder]) -> set[int]:
+        """The numbers of those shards of these batches that have the id of any repeat."""
+        shards = {at: shard for at, shard in enumerate(self._snapshot.shards) if shard.batch in folders}
+        files, numbers = (
+            [Held.of(folders[shard.batch], shard.file) for shard in shards.values()],
+            list(shards),
+        )
+        question = {"find": [key("id"), packed(np.array([repeat.id for repeat in self.found], np.uint64))]}
+
+        def search() -> set[int]:
+            answers = scan(self._context.config.store_client(), files, question.copy)
+            return {numbers[at] for at, answer in answers if answer is None or len(answer[0])}
+
+        return self._reader.patiently(search) if files else set()
 
     def _store(self, folder: str, file: DurableFile, data: bytes) -> DurableFile:
         """Puts `data` on enough hosts and racks, and on the nodes of `file` if they take it."""
