@@ -254,6 +254,8 @@ pub enum Failure {
         /// The shard's number.
         index: u32,
     },
+    /// The job's files contradict each other, so no later run may use them. In words for the user.
+    Unsound(String),
     /// Anything else, in words for the user.
     Stuck(String),
 }

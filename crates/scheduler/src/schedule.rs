@@ -356,7 +356,7 @@ impl Schedule {
         match self.durability.results(job, &self.operations) {
             Ok(files) => match files.iter().map(|file| file.rows).sum::<u64>() {
                 rows if (rows, job.metrics.rows()) == (points, points) => self.end(Action::Commit { files }),
-                rows => self.fail(Failure::Stuck(format!(
+                rows => self.fail(Failure::Unsound(format!(
                     "the tasks wrote {rows} rows for {points} points; this is a bug"
                 ))),
             },
@@ -554,7 +554,21 @@ impl Schedule {
     /// a worker may still have the first in its cache, so no task of the second may run in this folder.
     fn expect_plan(&mut self, checksum: &str) {
         if self.job.plan_checksum().is_some_and(|own| own != checksum) {
-            self.fail(Failure::Stuck(protocol::SECOND_PLAN.to_owned()));
+            self.fail(Failure::Unsound(protocol::SECOND_PLAN.to_owned()));
+        }
+    }
+
+    /// Fails the job if tasks have gone by a pace that this schedule was not given. Rules that were lost would be made
+    /// again under another, and the two sides of a border could then disagree on who searches what.
+    fn expect_pace(&mut self) {
+        let job = &self.job;
+        let choosers = job.graph.stages().iter().filter(|spec| spec.reads_pace() && job.pace.is_none());
+        let rules = choosers.flat_map(|spec| &spec.outputs);
+        let users = |kind: &Kind| job.graph.producer(*kind).into_iter().chain(job.graph.readers(*kind));
+        if rules.flat_map(users).any(|spec| job.metrics.successes(spec.stage) > 0) {
+            self.fail(Failure::Unsound(
+                "the pace by which the job's rules were chosen has been lost; run it again".to_owned(),
+            ));
         }
     }
 
@@ -621,6 +635,7 @@ impl Schedule {
         for (kind, bytes) in job.setup.history.copied_bytes.iter().filter(|_| self.awaiting_plan.is_none()) {
             job.metrics.add_forgotten_copies(*kind, *bytes);
         }
+        self.expect_pace();
     }
 
     fn receive(&mut self, receipt: &Receipt) {
@@ -678,11 +693,11 @@ impl Schedule {
         }
         let (task, node) = (receipt.task, &receipt.node);
         match recorded {
-            Err(Contradiction::Differs(file)) => self.fail(Failure::Stuck(format!(
+            Err(Contradiction::Differs(file)) => self.fail(Failure::Unsound(format!(
                 "{task} ran twice and wrote two different {file}, the second on {node}; \
                  check that node's memory and version"
             ))),
-            Err(Contradiction::Unsolicited(file)) => self.fail(Failure::Stuck(format!(
+            Err(Contradiction::Unsolicited(file)) => self.fail(Failure::Unsound(format!(
                 "{file} is addressed to a task that does not expect it; this is a bug"
             ))),
             Ok(()) => {}

@@ -116,6 +116,8 @@ class Driver:
         self.crashes = 0
         #: Set this if another driver will go on with the job, and with the attempts that are running.
         self.has_successor = False
+        #: The CPU time of each attempt whose receipt was inherited.
+        self._inherited_cpu: dict[int, float] = {}
 
     def now(self) -> float:
         """The job's age in seconds, which is the schedule's clock. It goes on from an earlier turn's."""
@@ -133,6 +135,17 @@ class Driver:
     def member(self, node: str) -> Member:
         """The node as the schedule knows it, which is as it was when it confirmed its files."""
         return self._live_nodes[node].member
+
+    def report(self, first_turn: int) -> dict:
+        """Closes the job's account. The CPU time of the runs before this one, which began with `first_turn`, is set apart."""
+        report = json.loads(self.schedule.report(self.now()))
+        first_attempt = first_turn * ATTEMPTS_PER_TURN
+        if earlier := sum(cpu for attempt, cpu in self._inherited_cpu.items() if attempt < first_attempt):
+            report |= {
+                "cpu_seconds": max(0.0, report["cpu_seconds"] - earlier),
+                "cpu_seconds_resumed": earlier,
+            }
+        return report
 
     def in_background(self, work: Callable[[], None]) -> None:
         """Runs `work` on another thread, so that no step waits for it."""
@@ -166,6 +179,9 @@ class Driver:
             self._stop_workers()
 
     def _stop_workers(self) -> None:
+        # First, since attempts that are stopped all together keep their inputs. It misses those that have yet to begin.
+        for actor in self._busy_actors().values():
+            actor.cancel.remote(self._folder, None)
         for attempt in list(self._actors):
             self._cancel(attempt)
         for live in self._live_nodes.values():
@@ -334,6 +350,7 @@ class Driver:
         receipts = [json.loads(fetch.result()) for fetch in fetches if not fetch.exception()]
         if any(receipt.get("format") != _native.TASK_FORMAT for receipt in receipts):
             return False
+        self._inherited_cpu = {receipt["attempt"]: receipt["cpu_seconds"] for receipt in receipts}
         self.tell("inherited", {"receipts": receipts, "files": files, "running": running})
         return True
 
@@ -361,6 +378,6 @@ def explain(failure: dict) -> str:
     match failure:
         case {"task": {"Malformed": what}}:
             return f"a task met a malformed {what}; this is a bug"
-        case {"task": {"BadInput": reason}} | {"stuck": reason}:
+        case {"task": {"BadInput": reason}} | {"stuck": reason} | {"unsound": reason}:
             return reason
     return json.dumps(failure)

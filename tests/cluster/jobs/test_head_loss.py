@@ -52,38 +52,42 @@ def lose_host(cluster, host: str) -> None:
         process.kill()
 
 
-WRITTEN_TWICE = pytest.mark.xfail(
-    strict=True, raises=pytest.fail.Exception, reason="every shard is being routed, and is routed again"
-)
-
-
-@pytest.mark.parametrize("stage", ["home", "index", pytest.param("route", marks=WRITTEN_TWICE)])
-def test_losing_the_host_of_the_head_leaves_a_job_under_its_limit(shared_cluster, calm, failpoints, stage):
+@pytest.mark.parametrize("moment", ["computed", "end"])
+@pytest.mark.parametrize("stage", ["home", "index", "route"])
+def test_losing_the_host_of_the_head_leaves_a_job_under_its_limit(
+    shared_cluster, calm, failpoints, stage, moment
+):
     cluster, options = shared_cluster, ["--parts=4"] if stage == "index" else []
     cluster.up()
     plan = json.loads(cluster.kestrel("plan", "cloud", "--json", *options).stdout)
     output, tasks = ("points", plan["shards"]) if stage == "route" else ("index", plan["chosen"]["regions"])
-    failpoints.arm(f"task.{stage}.end", "always hold")
-    run = "run", "cloud", f"--job={stage}", *options
+    failpoints.arm(point := f"task.{stage}.{moment}", "always hold")
+    job = f"{stage}-{moment}"
+    run = "run", "cloud", f"--job={job}", *options
     cluster.kestrel(*run, "--detach")
-    folder = records.find(etcd.connect(cluster.config), stage).folder
+    folder = records.find(etcd.connect(cluster.config), job).folder
 
     def every_task_is_about_to_end(status: dict) -> dict | None:
         nodes = cluster.config.nodes.values()
-        names = {file.name for node in nodes for file in node.dir.glob(f"files/{folder}/{output}-*")}
+        sign = output if moment == "end" else "interim" if stage == "route" else f"fetched-for-{stage}"
+        names = {file.name for node in nodes for file in node.dir.glob(f"files/{folder}/{sign}-*")}
         return status if len(names) >= tasks else None
 
-    status = cluster.wait_for(every_task_is_about_to_end)
+    cluster.wait_for(every_task_is_about_to_end)
+    status = cluster.status()
     workers = [Process.of(node["worker_pid"]) for node in status["nodes"]]
     lose_host(cluster, status["ray"]["head"])
     cluster.wait_for(lambda _: not any(worker.alive for worker in workers))
     failpoints.release()
     cluster.kestrel(*run)
-    report = kestrel.connect(cluster.file).result(stage).report
+    report = kestrel.connect(cluster.file).result(job).report
     assert report["digest"] == calm["digest"]
     # What was kept still counts. Another plan may pack the points a little better.
     assert report["kinds"]["points"]["read_bytes"] > 0.95 * points_read_once(calm)
-    # So does what the lost attempts had written.
-    assert report["kinds"][output]["written_bytes"] > 1.5 * calm["kinds"][output]["written_bytes"]
-    if report["replication"] > 2:
-        pytest.fail(f"replication ended at {report['replication']:.2f}")
+    # So does what the lost attempts had written, and those that had written all are not run again.
+    assert report["kinds"][output]["written_bytes"] > 0.95 * points_read_once(calm)
+    takeover = min(fault["time"] for fault in report["faults"] if "took" in fault["what"])
+    done = [span for span in report["timeline"] if (span["task"]["stage"], span["ending"]) == (stage, "done")]
+    early = [span for span in done if span["start"] < takeover]
+    assert 2 * len(early) > tasks if moment == "end" else not early
+    assert report["replication"] <= 2

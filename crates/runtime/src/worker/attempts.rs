@@ -21,6 +21,8 @@ struct State {
     /// Those that the latest coordinator has taken over, each with its receipt once it has ended.
     handed_over: HashMap<Key, Option<Receipt>>,
     cancelled: VecDeque<Key>,
+    /// Those that were stopped together with the rest of their job, which may be resumed.
+    suspended: VecDeque<Key>,
 }
 
 /// An attempt counts as running until this is dropped.
@@ -54,17 +56,28 @@ impl Attempts {
     }
 
     pub fn cancel(&self, folder: &str, attempt: Option<AttemptId>) {
-        let mut state = self.0.lock().unwrap();
-        for ((its_folder, its_attempt), _, stop) in &state.running {
+        let state = &mut *self.0.lock().unwrap();
+        for (key @ (its_folder, its_attempt), _, stop) in &state.running {
             if its_folder == folder && attempt.is_none_or(|attempt| attempt == *its_attempt) {
                 stop.store(true, Ordering::Relaxed);
+                if attempt.is_none() {
+                    remember(&mut state.suspended, key.clone());
+                }
             }
         }
         if let Some(attempt) = attempt {
-            state.cancelled.truncate(CANCELS_KEPT - 1);
-            state.cancelled.push_front((folder.to_owned(), attempt));
+            remember(&mut state.cancelled, (folder.to_owned(), attempt));
         }
     }
+
+    pub fn is_suspended(&self, folder: &str, attempt: AttemptId) -> bool {
+        self.0.lock().unwrap().suspended.contains(&(folder.to_owned(), attempt))
+    }
+}
+
+fn remember(recent: &mut VecDeque<Key>, key: Key) {
+    recent.truncate(CANCELS_KEPT - 1);
+    recent.push_front(key);
 }
 
 impl Running<'_> {

@@ -202,7 +202,7 @@ impl Attempt<'_> {
         count_into(&mut total);
         let Some(&total) = total.get(&kind) else { return };
         let is_stored = kind.class() == Class::Exchange
-            && !self.stop.load(Ordering::Relaxed)
+            && (!self.stop.load(Ordering::Relaxed) || self.is_suspended())
             && (!is_complete || self.is_worth_holding(key, total))
             && self.waiting(|waits| &mut waits.inputs, || self.keep_pieces(kind, key, &pieces));
         let reads = &mut *self.reads();

@@ -3,13 +3,14 @@
 //! Two faults would otherwise cost a whole shuffle, and not their own share. Every reader needs a piece from every node,
 //! so one lost node fails them all: each keeps what it has of an input that it could not complete. And a new head of Ray
 //! ends every worker at once: so an attempt also *holds* each large input until it ends, and leaves an interim receipt
-//! that says so. All of it lies on disk, which outlasts the worker, and none of it is needed: what cannot be read is fetched.
+//! that says so. It keeps them too if its job is suspended.
+//! All of it lies on disk, which outlasts the worker, and none of it is needed: what cannot be read is fetched.
 
 use std::collections::BTreeMap;
 
 use kestrel_scheduler::protocol::{self, AttemptId, Read, Receipt, TASK_FORMAT, Written};
 use kestrel_store::{Durability, Name, Sections, Stat};
-use kestrel_task::{Kind, TaskError};
+use kestrel_task::{Kind, Stage, TaskError};
 use serde::{Deserialize, Serialize};
 
 use super::{Attempt, stored};
@@ -98,13 +99,14 @@ impl Attempt<'_> {
             && self.worker.folder.space().is_ok_and(|space| space.free_bytes >= room)
     }
 
-    /// If it holds inputs, leaves the receipt that it would give if it were cancelled now and kept them.
+    /// Leaves the receipt that is to stand if its worker dies now. That is a success once all its outputs are `written`.
+    /// Until then it is that of a cancelled attempt which has kept the inputs that it holds.
     pub(super) fn leave_interim_receipt(&self, written: &[Written]) {
         let Some(name) = self.interim_name() else { return };
-        let mut receipt = self.receipt(Err(TaskError::Cancelled), written.to_vec(), 0.0);
-        for (_, held) in &self.reads().held {
-            move_to_kept(&mut receipt, held);
-        }
+        let receipt = match self.success.get() {
+            Some((output, cpu_seconds)) => self.receipt(Ok(output.clone()), written.to_vec(), *cpu_seconds),
+            None => self.with_held_as_kept(self.receipt(Err(TaskError::Cancelled), Vec::new(), 0.0)),
+        };
         let _ = self.worker.folder.write_blob(&name, &stored(&receipt), Durability::Scratch);
     }
 
@@ -113,6 +115,26 @@ impl Attempt<'_> {
         if let Some(name) = self.interim_name() {
             let _ = self.worker.folder.delete(&name);
         }
+    }
+
+    /// Whether it was stopped together with the rest of its job.
+    pub(super) fn is_suspended(&self) -> bool {
+        self.worker.attempts.is_suspended(&self.assignment.folder, self.assignment.attempt)
+    }
+
+    /// An attempt that was cut short by the suspension of its job leaves what it holds on disk, and its receipt says so.
+    pub(super) fn keep_held_if_suspended(&self, receipt: Receipt) -> Receipt {
+        if receipt.outcome.is_ok() || !self.is_suspended() {
+            return receipt;
+        }
+        let receipt = self.with_held_as_kept(receipt);
+        self.reads().held.clear();
+        receipt
+    }
+
+    fn with_held_as_kept(&self, mut receipt: Receipt) -> Receipt {
+        self.reads().held.iter().for_each(|(_, held)| move_to_kept(&mut receipt, held));
+        receipt
     }
 
     /// Once it has left its real receipt.
@@ -148,10 +170,13 @@ impl Attempt<'_> {
         Name::new(&format!("{}/fetched-{attempt}-{}-{key}.arrow", self.assignment.folder, kind as u32))
     }
 
-    /// `None` unless it holds an input.
+    /// `None` unless to charge the attempt in full would be far off. That is so if it holds an input, and for `route`,
+    /// which moves most of a job's bytes, and moves nothing until its very end.
     fn interim_name(&self) -> Option<Name> {
         let path = protocol::interim_receipt_path(&self.assignment.folder, self.assignment.attempt);
-        Name::new(&path).ok().filter(|_| !self.reads().held.is_empty())
+        Name::new(&path)
+            .ok()
+            .filter(|_| self.assignment.task.stage == Stage::Route || !self.reads().held.is_empty())
     }
 }
 

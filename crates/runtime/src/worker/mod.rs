@@ -12,8 +12,8 @@ mod turn;
 use std::collections::{HashMap, HashSet};
 use std::io::Write;
 use std::panic::{AssertUnwindSafe, catch_unwind};
-use std::sync::Mutex;
 use std::sync::atomic::{AtomicBool, AtomicU32, Ordering};
+use std::sync::{Mutex, OnceLock};
 use std::thread;
 use std::time::{Duration, Instant};
 
@@ -116,14 +116,24 @@ impl Worker {
         let (started, own_cpu) = (Instant::now(), ThreadTime::now());
         let running = self.attempts.begin(&assignment.folder, assignment.attempt, assignment.task);
         self.lend(&assignment.folder, assignment.borrowed_threads, assignment.start);
-        let (reads, outputs, waits) = Default::default();
+        let (reads, outputs, waits, success) = Default::default();
         let turn = Turn::new(&self.core);
-        let attempt =
-            Attempt { worker: self, assignment, started, stop: running.stop(), turn, reads, outputs, waits };
+        let attempt = Attempt {
+            worker: self,
+            assignment,
+            started,
+            stop: running.stop(),
+            turn,
+            reads,
+            outputs,
+            waits,
+            success,
+        };
         let mut cpu_seconds = 0.0;
         let mut written = Vec::new();
         let outcome = attempt.perform(&mut cpu_seconds, &mut written);
         let receipt = attempt.receipt(outcome, written, cpu_seconds + own_cpu.elapsed().as_secs_f64());
+        let receipt = attempt.keep_held_if_suspended(receipt);
         // A receipt that is not kept costs only a task redone, and only if the coordinator is lost too.
         let path = protocol::receipt_path(&assignment.folder, assignment.attempt);
         let _ = attempt.keep(&path, stored(&receipt).into(), &self.client);
@@ -171,6 +181,7 @@ impl Worker {
     }
 
     /// Stops one attempt, even if it has yet to begin; or, with `None`, all that are running in `folder`.
+    /// These keep the inputs that they hold, since their job may be resumed.
     pub fn cancel(&self, folder: &str, attempt: Option<AttemptId>) {
         self.attempts.cancel(folder, attempt);
     }
@@ -186,6 +197,8 @@ struct Attempt<'a> {
     reads: Mutex<Reads>,
     outputs: Mutex<Outputs>,
     waits: Mutex<Waits>,
+    /// What the task reports and its CPU time, once it has computed without an error.
+    success: OnceLock<(TaskOutput, f64)>,
 }
 
 impl Attempt<'_> {
@@ -200,6 +213,7 @@ impl Attempt<'_> {
         if stage.round > 0 {
             let client = self.worker.client.clone().without_accusing();
             let _ = self.keep(&protocol::mark_path(folder, *attempt, *task), Bytes::new(), &client);
+            self.leave_interim_receipt(&[]);
         }
         // The plan's figure for a task's memory covers its own region's files, and no others.
         if self.assignment.stage.is_regional() {
@@ -207,6 +221,10 @@ impl Attempt<'_> {
             self.worker.cache.retain(|(folder, file)| *folder == self.assignment.folder && is_its(*file));
         }
         let output = self.compute_in_pool(cpu_seconds)?;
+        self.failpoint("computed")?;
+        if let Ok(output) = &output {
+            self.success.get_or_init(|| (output.clone(), *cpu_seconds));
+        }
         // If an output failed, that is the cause of whatever the task made of it.
         let output = self
             .waiting(|waits| &mut waits.outputs, || self.finish_outputs(output.is_ok(), written))

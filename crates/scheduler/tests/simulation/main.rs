@@ -247,7 +247,7 @@ fn a_redone_task_that_writes_other_bytes_fails_the_job() {
     let mut world = World::new(&model, 1, 0);
     (world.fault_round, world.machines.all[2].is_faulty) = (2, true);
     let ending = world.run(&[forever(Trouble::Kill, 2)]);
-    assert!(matches!(&ending, Err(Failure::Stuck(why)) if why.contains("ran twice")), "{:?}", ending.err());
+    assert!(matches!(&ending, Err(Failure::Unsound(why)) if why.contains("ran twice")), "{:?}", ending.err());
 }
 
 #[test]

@@ -68,7 +68,7 @@ fn a_job_does_not_go_on_beside_the_files_of_another_plan() {
         (world.fault_round, world.forgotten_stage) = (3, Some(Stage::Plan));
         let ending = world.run(&[forever(Trouble::NewPlanner, 0), forever(Trouble::NewCoordinator, 0)]);
         assert!(
-            matches!(&ending, Err(Failure::Stuck(why)) if why.contains("another plan")),
+            matches!(&ending, Err(Failure::Unsound(why)) if why.contains("another plan")),
             "{:?}",
             ending.err()
         );
@@ -83,7 +83,7 @@ fn the_receipts_of_later_tasks_tell_another_plan_if_nothing_else_is_left_of_the_
         (3, Some(Stage::Plan), Some(Kind::Plan));
     let ending = world.run(&[forever(Trouble::NewPlanner, 0), forever(Trouble::NewCoordinator, 0)]);
     assert!(
-        matches!(&ending, Err(Failure::Stuck(why)) if why.contains("another plan")),
+        matches!(&ending, Err(Failure::Unsound(why)) if why.contains("another plan")),
         "{:?}",
         ending.err()
     );
@@ -180,5 +180,5 @@ fn a_contradiction_that_a_coordinator_inherits_fails_the_job_in_its_first_step()
     receipts.push(other);
     let mut world = World::new(&model, 1, 0);
     world.machines.all[0].receipts = receipts;
-    assert!(matches!(world.run(&[]), Err(Failure::Stuck(why)) if why.contains("ran twice")));
+    assert!(matches!(world.run(&[]), Err(Failure::Unsound(why)) if why.contains("ran twice")));
 }
