@@ -79,7 +79,9 @@ fn relays(job: &Job, reader: NodeId, holders: impl Iterator<Item = NodeId>) -> B
     let relay = |holder: NodeId| {
         let mates = job.nodes.host_mates(holder);
         let (before, after) = mates.split_at(reader as usize % mates.len());
-        let is_fit = |node: &&NodeId| job.nodes.is_readable(**node) && !job.nodes.is_slow(**node);
+        let is_fit = |node: &&NodeId| {
+            job.nodes.is_readable(**node) && !job.nodes.is_slow(**node) && !job.nodes.is_leaving(**node)
+        };
         let relay = *after.iter().chain(before).find(is_fit)?;
         (relay != holder).then_some((holder, relay))
     };
@@ -92,7 +94,7 @@ fn best_holders(job: &Job, file: &File, reader: NodeId) -> Vec<NodeId> {
     let turn = reader as usize % holders.len().max(1);
     holders.rotate_left(turn);
     let is_far = |id| job.nodes[id].host != job.nodes[reader].host;
-    holders.sort_by_key(|&id| (id != reader, job.nodes.is_slow(id), is_far(id)));
+    holders.sort_by_key(|&id| (id != reader, job.nodes.is_slow(id) || job.nodes.is_leaving(id), is_far(id)));
     holders.truncate(SOURCES_MAX);
     holders
 }

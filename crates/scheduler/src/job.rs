@@ -138,7 +138,8 @@ impl Job {
     /// The node that has kept what a failed attempt at the task fetched, and the bytes of that.
     pub fn kept_for(&self, task: TaskId) -> Option<(NodeId, f64)> {
         let (name, bytes) = self.metrics.kept_for(task)?;
-        Some((self.nodes.find(name).filter(|node| self.nodes.is_readable(*node))?, bytes as f64))
+        let stays = |node: &NodeId| self.nodes.is_readable(*node) && !self.nodes.is_leaving(*node);
+        Some((self.nodes.find(name).filter(stays)?, bytes as f64))
     }
 
     /// The nodes that should be given work.

@@ -23,6 +23,7 @@
 //! | `regions`, `stealing`, `scouts`, `replicas` | Each region's owner and helpers, what they run, and the copies of state that they need. |
 //! | `placement`, `assignment` | Which node runs which task next, and what it is told. |
 //! | `cores` | Which nodes borrow the cores of their host's idle nodes. |
+//! | `notice` | What a node that is about to leave hands over, and when it may go. |
 //! | `redundancy`, `durability`, `garbage` | Where copies go; those that are lacking, and the commit; and which files are deleted. |
 //!
 //! Every tuning number is in `policy`.
@@ -43,6 +44,7 @@ mod messages;
 pub mod metrics;
 mod needs;
 mod nodes;
+mod notice;
 mod placement;
 mod policy;
 mod progress;
@@ -57,7 +59,7 @@ mod stragglers;
 mod times;
 
 pub use history::History;
-pub use messages::{Action, Event, Failure, Member, Meters, OperationId, Setup, StoredFile};
+pub use messages::{Action, Event, Failure, Member, Meters, Notice, OperationId, Setup, StoredFile};
 pub use progress::{Bottleneck, Progress};
 pub use redundancy::{Location, Redundancy};
 pub use schedule::Schedule;

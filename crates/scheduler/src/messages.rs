@@ -85,6 +85,16 @@ pub struct Member {
     pub works: bool,
     /// Whether it may be given files, which a draining node may not. What it has is read either way.
     pub stores: bool,
+    /// Set once it is to leave, or to be drained.
+    #[serde(default)]
+    pub notice: Option<Notice>,
+}
+
+/// A node's word that it is about to leave.
+#[derive(Clone, Copy, Debug, PartialEq, Deserialize)]
+pub struct Notice {
+    /// When it goes at the latest. Without that, it waits until it is released.
+    pub leaves_at: Option<f64>,
 }
 
 /// A reading of a busy worker.

@@ -103,6 +103,13 @@ impl Needs {
         needs.map(|need| usize::from(std::mem::take(&mut need.is_ready))).sum::<usize>() > 0
     }
 
+    /// Makes one task wait, if it must run.
+    pub fn hold_back_task(&mut self, task: TaskId) {
+        if let Ok(at) = self.needs.binary_search_by_key(&task, |need| need.task) {
+            self.needs[at].is_ready = false;
+        }
+    }
+
     /// Whether any task of the stage must run.
     pub fn has_stage(&self, stage: Stage) -> bool {
         !self.among(stage, 0..u32::MAX).is_empty()

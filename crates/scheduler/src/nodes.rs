@@ -2,7 +2,8 @@
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 
-use crate::messages::Member;
+use crate::messages::{Member, Notice};
+use crate::notice::Departure;
 use crate::policy::{
     ABSENCES_MAX, AFTER_EXCLUSION_SECONDS, DOUBLINGS_MAX, DOUBT_SECONDS, EVIDENCE_SECONDS,
     EXCLUDED_SPELL_SECONDS, FALLBACK_SECONDS, FETCH_FAILURE_SPELL_SECONDS, HOSTS_PER_EXCLUDED_HOST,
@@ -52,6 +53,8 @@ pub struct Node {
     went_down_at: Option<f64>,
     works: bool,
     stores: bool,
+    pub notice: Option<Notice>,
+    pub departure: Departure,
     /// It could not store a file. What it has already can still be read.
     pub unhealthy: Penalty,
     /// Other nodes of its host could not. That is a guess, and is dropped if the job cannot do without the host.
@@ -156,6 +159,10 @@ impl Nodes {
         let has_restarted = !node.address.is_empty() && node.incarnation != member.incarnation;
         (node.host, node.address, node.incarnation) = (host, member.address, member.incarnation);
         (node.is_up, node.works, node.stores) = (true, member.works, member.stores);
+        if has_restarted || member.notice.is_none() {
+            node.departure = Departure::Staying;
+        }
+        node.notice = member.notice;
         has_restarted
     }
 
@@ -254,7 +261,8 @@ impl Nodes {
             self.all.iter_mut().for_each(|node| node.suspected = Penalty::default());
         }
         for id in self.ids() {
-            let (is_absent, now, node) = (!self.can_work(id), self.now, &mut self.all[id as usize]);
+            let is_absent = !self.can_work(id) && !self.is_handing_over(id);
+            let (now, node) = (self.now, &mut self.all[id as usize]);
             node.absences += u32::from(is_absent && node.absent_since.is_none());
             node.absent_since = node.absent_since.or(Some(now)).filter(|_| is_absent);
         }
@@ -297,12 +305,22 @@ impl Nodes {
         !self.is_readable(id) || self[id].went_down_at.is_some_and(|time| time >= start)
     }
 
+    /// Whether it has begun to leave: see [`crate::notice`].
+    pub fn is_leaving(&self, id: NodeId) -> bool {
+        self[id].departure != Departure::Staying
+    }
+
+    /// Whether it is leaving, and its files are on their way to others.
+    pub fn is_handing_over(&self, id: NodeId) -> bool {
+        self[id].departure == Departure::HandingOver && self.is_readable(id)
+    }
+
     /// Whether it may be given files.
     pub fn can_store(&self, id: NodeId) -> bool {
         let node = &self[id];
         let is_distrusted =
             node.is_cut_off || node.unhealthy.holds(self.now) || node.suspected.holds(self.now);
-        self.is_readable(id) && node.stores && !is_distrusted
+        self.is_readable(id) && node.stores && !is_distrusted && !self.is_leaving(id)
     }
 
     /// Whether it may be given tasks.

@@ -191,7 +191,7 @@ impl Step<'_> {
     /// Whether the task should start again in its turn. A speculative attempt at the end would cost a whole task.
     fn is_hopeless(&self, attempt: &Attempt) -> bool {
         let (job, need) = (self.job, &attempt.need);
-        if job.is_fit(attempt.node) {
+        if job.is_fit(attempt.node) || job.nodes.is_handing_over(attempt.node) {
             return false;
         }
         if self.has_team(need) {

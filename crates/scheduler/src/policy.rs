@@ -274,6 +274,14 @@ pub const SPARE_SLACK: f64 = 0.5;
 pub const SPARE_FILE_SHARE_EARLY: f64 = 0.02;
 pub const SPARE_FILE_SHARE_LATE: f64 = 0.25;
 
+// Notice.
+
+/// Files that a leaving node sends at once. Chosen, to hide the latency of small ones.
+pub const HAND_OVER_COPIES_MAX: usize = 8;
+/// A leaving node's running tasks do without a copy of their inputs while its notice is this many times as long as they
+/// and that copy should take. Chosen, as the error of both estimates.
+pub const HAND_OVER_SAFETY_FACTOR: f64 = 3.0;
+
 // Progress.
 
 /// The most regions or nodes that are named in one list. Chosen, to fit a line.

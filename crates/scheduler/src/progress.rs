@@ -11,6 +11,7 @@ use crate::cores::Loads;
 use crate::history::History;
 use crate::job::Job;
 use crate::needs::{LAST_ROUND, Need};
+use crate::notice::Departure;
 use crate::policy::{NAMES_SHOWN_MAX, OVERRUN_SHARE, SERIAL_SHARE_UNDIVIDED};
 use crate::protocol::NodeId;
 use crate::regions::Regions;
@@ -39,6 +40,8 @@ pub struct Progress {
     pub slowest_nodes: Vec<String>,
     /// Why nothing is running or getting on, if that has lasted.
     pub stalled: Option<String>,
+    /// The nodes that have given notice and may go, or have gone; and whether each handed over all that the job needs.
+    pub released: BTreeMap<String, bool>,
     /// For the next coordinator.
     pub history: History,
 }
@@ -68,6 +71,13 @@ pub fn rounds(job: &Job) -> BTreeMap<u8, (usize, usize)> {
         *round = (round.0 + ran, round.1 + all);
     }
     rounds
+}
+
+/// See [`Progress::released`].
+pub fn released(job: &Job) -> BTreeMap<String, bool> {
+    let nodes = job.nodes.ids().map(|node| &job.nodes[node]);
+    let free = nodes.filter(|node| matches!(node.departure, Departure::HandedOver | Departure::WrittenOff));
+    free.map(|node| (node.name.clone(), node.departure == Departure::HandedOver)).collect()
 }
 
 /// The sum over the job's phases of the time at which each one's last node ends. Each stage is a phase, since most

@@ -131,6 +131,30 @@ impl Regions {
         (team.owner, team.is_scattered) = (Some(node), true);
     }
 
+    /// Gives a region to `heir`, since its owner is leaving.
+    pub fn bequeath(&mut self, region: u32, heir: NodeId) {
+        self.note_owner(region, heir);
+        self.teams[region as usize].helpers.retain(|helper| *helper != heir);
+    }
+
+    /// Counts these hosts, which have left, as lost. The regions of each node that now has more than its share get helpers
+    /// as lost ones do.
+    pub fn note_leavers(&mut self, job: &Job, hosts: &BTreeSet<u32>) {
+        self.lost_hosts.extend(hosts);
+        let (share, owned) = (job.graph.regions().div_ceil(job.setup.spec.workers.max(1)), self.owned(job));
+        let is_crowded = |team: &&mut Team| team.owner.is_some_and(|owner| owned[owner as usize] > share);
+        for team in self.teams.iter_mut().filter(is_crowded) {
+            (team.is_recovering, team.was_lost) = (true, true);
+        }
+    }
+
+    /// How many regions each node owns.
+    pub fn owned(&self, job: &Job) -> Vec<u32> {
+        let mut counts = vec![0; job.nodes.ids().len()];
+        self.teams.iter().filter_map(|team| team.owner).for_each(|owner| counts[owner as usize] += 1);
+        counts
+    }
+
     /// What the node would run towards this need: `None` unless it belongs to the team, and holds all the state for that.
     pub fn task_for(&self, job: &Job, need: &Need, node: NodeId) -> Option<Need> {
         let region = need.region.expect("only a region has a team");
@@ -271,6 +295,7 @@ impl Regions {
             team.is_scattered |= need.is_redo;
         }
         let is_open = |(region, team): &(u32, &Team)| match team.owner {
+            Some(owner) if job.nodes.is_handing_over(owner) => false,
             Some(owner) if replicas.is_sound(owner) => {
                 team.is_scattered && is_misplaced(replicas, *region, team)
             }

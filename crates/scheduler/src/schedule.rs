@@ -16,6 +16,7 @@ use crate::messages::{Action, Event, Failure, OperationId, Setup};
 use crate::metrics::{Fault, Report};
 use crate::needs::Need;
 use crate::nodes::Node;
+use crate::notice::{Departure, Notices};
 use crate::placement::{self, Placement, Start};
 use crate::policy::{
     CRASH_SPELL_SECONDS, FAILURES_MAX, HANGS_MAX, LOST_FILE_SPELL_SECONDS, OWN_PAUSE_SECONDS,
@@ -39,6 +40,7 @@ pub struct Schedule {
     regions: Regions,
     placement: Placement,
     loans: Loans,
+    notices: Notices,
     durability: Durability,
     operations: Operations,
     round: u8,
@@ -62,6 +64,7 @@ impl Schedule {
             regions: Regions::default(),
             placement: Placement::default(),
             loans: Loans::default(),
+            notices: Notices::default(),
             durability: Durability::default(),
             operations: Operations::default(),
             round: 0,
@@ -123,6 +126,7 @@ impl Schedule {
             waiting_for: progress::bottleneck(job, &self.regions),
             slowest_nodes: progress::slowest_nodes(job),
             stalled: (job.idle_seconds > 1.0).then(|| self.stall_reason()).or_else(|| progress::hang(job)),
+            released: progress::released(job),
             history: self.history(),
         }
     }
@@ -185,12 +189,15 @@ impl Schedule {
             return;
         }
         let job = &mut self.job;
-        job.stragglers.review(&mut job.attempts, &job.nodes, &job.times, job.now);
         let is_planning = job.now >= self.planned_at + PLANNING_INTERVAL_SECONDS;
         if is_planning {
             self.planned_at = job.now;
             self.update_budget();
+            self.notices.accept(&mut self.job, &mut self.regions, &mut self.budget);
         }
+        let job = &mut self.job;
+        job.stragglers.review(&mut job.attempts, &job.nodes, &job.times, job.now);
+        self.hand_over();
         if self.job.is_divided() {
             self.arrange_teams(is_planning);
             self.record_pace();
@@ -261,6 +268,20 @@ impl Schedule {
         }
     }
 
+    fn hand_over(&mut self) {
+        let orders = self.notices.advance(&mut self.job, &mut self.regions, &self.operations);
+        orders.copies.into_iter().for_each(|copy| self.copy(copy));
+        for (node, attempt) in orders.cancellations {
+            self.job.attempts.cancel(attempt, self.job.now);
+            self.actions.push(Action::Cancel { node: self.job.nodes[node].name.clone(), attempt });
+        }
+        // A copy that it confirms from now on must not count towards the commit.
+        for node in orders.released {
+            self.operations.abandon(node);
+            self.durability.distrust(node, None);
+        }
+    }
+
     fn arrange_teams(&mut self, is_planning: bool) {
         let (job, replicas) = (&self.job, Replicas::new(&self.job, &self.operations));
         if is_planning {
@@ -268,7 +289,9 @@ impl Schedule {
         }
         let abandoned = self.regions.choose_owners(&replicas, &mut self.budget, is_planning);
         if !abandoned.is_empty() {
-            // The next step finds what must be done again, and so which copies and helpers are of use.
+            // The next step finds what must be done again, and so which copies and helpers are of use. Until then,
+            // no scout may be sent to read what is given up here.
+            self.job.needs.hold_back(Stage::Match);
             return abandoned.into_iter().for_each(|(id, node)| self.job.lineage.drop_holder(id, node));
         }
         if is_planning {
@@ -422,7 +445,8 @@ impl Schedule {
                 let node = job.nodes.id(&name);
                 if job.nodes[node].is_up {
                     job.nodes.mark_down(node);
-                    self.do_without(node, "went down");
+                    let has_left = job.nodes[node].departure == Departure::HandedOver;
+                    self.do_without(node, if has_left { "handed over and left" } else { "went down" });
                     self.give_up_on(node, true);
                 }
             }

@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use kestrel_scheduler::Notice;
 use kestrel_scheduler::protocol::{Assignment, AttemptId, NodeId, Read, Receipt, Waits, Written};
 use kestrel_task::{Class, FileId, Input, Kind, Stage, TaskError, TaskId, Width};
 
@@ -85,6 +86,7 @@ pub struct Machine {
     pub is_faulty: bool,
     /// The coordinator cannot hear it, though the others can.
     pub is_unheard: bool,
+    pub notice: Option<Notice>,
 }
 
 impl Machine {

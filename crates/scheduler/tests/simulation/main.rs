@@ -10,6 +10,7 @@ mod light;
 mod limit;
 mod machines;
 mod model;
+mod notice;
 mod parts;
 mod racks;
 mod record;

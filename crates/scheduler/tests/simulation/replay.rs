@@ -83,9 +83,8 @@ impl Scenario {
         Scenario { losses, rack_machines: 1, has_shards_across_racks: false, seed: 0 }
     }
 
-    /// # Panics
-    /// If the model has no record, or the job hangs or commits anything but the truth on two machines.
-    pub fn run(&self, model: &Model) -> Replay {
+    /// Separate machines, as the recorded job had them.
+    pub fn world<'a>(&self, model: &'a Model) -> World<'a> {
         let record = model.record.as_ref().expect("only a recorded job is replayed");
         let shard_rack = if self.has_shards_across_racks { self.rack_machines } else { 1 };
         let mut world = World::in_racks(model, 1, shard_rack, self.seed);
@@ -97,6 +96,13 @@ impl Scenario {
             sent_bytes_per_second: record.sent_bytes_per_second,
             seconds_max: SECONDS_MAX,
         };
+        world
+    }
+
+    /// # Panics
+    /// If the model has no record, or the job hangs or commits anything but the truth on two machines.
+    pub fn run(&self, model: &Model) -> Replay {
+        let mut world = self.world(model);
         let (mut to_come, mut struck, mut dice) = (self.losses.clone(), Vec::new(), Dice(!self.seed));
         let (mut starts, mut owners) = (BTreeMap::new(), BTreeMap::new());
         let ending = world.run_with(|world| {

@@ -435,6 +435,7 @@ impl<'a> World<'a> {
                         incarnation,
                         works: !machine.has_no_worker,
                         stores: true,
+                        notice: machine.notice,
                     };
                     self.events.push(Event::Up(member));
                 }
@@ -446,7 +447,12 @@ impl<'a> World<'a> {
 
     /// Has the next ping tell the coordinator of the node again, since its details have changed.
     pub fn announce(&mut self, node: usize) {
-        self.seen[node].0 = None;
+        self.seen.get_mut(node).into_iter().for_each(|seen| seen.0 = None);
+    }
+
+    /// See [`Progress::released`].
+    pub fn released(&self) -> BTreeMap<String, bool> {
+        self.schedule.as_ref().map(|schedule| schedule.progress().released).unwrap_or_default()
     }
 
     pub fn kill_worker(&mut self, node: usize) {
