@@ -28,13 +28,23 @@ from kestrel.cluster.processes import ProcessRegistry
 from kestrel.core.background import keep_running
 from kestrel.core.system import allow_many_connections
 
+MEMBERS = 3
 MEASURED_SECONDS = 20
 SETTLING_SECONDS = 5
 
 
+def for_stand_ins(config: Config, machines: int) -> Config:
+    """The cluster file under another id, with as many hosts as there are machines. They repeat the real ones."""
+    real = list(config.hosts.values())
+    hosts = config.hosts | {f"machine{number}": real[number % MEMBERS] for number in range(MEMBERS, machines)}
+    return dataclasses.replace(
+        config, settings=dataclasses.replace(config.settings, id="stand-ins"), hosts=hosts
+    )
+
+
 def stand_in(config: Config, number: int, machines: int, stop: threading.Event) -> list[Session]:
     """Starts the loops of one machine's supervisor, node and worker. They run while the sessions are kept."""
-    hosts = list(config.hosts)
+    hosts = list(config.hosts)[:MEMBERS]
     first = number % len(hosts)
     supervisor, node, worker = (connect_to(config, hosts[first:] + hosts[:first], 60) for _ in range(3))
     Mirror(supervisor, HEAD_KEY)
@@ -90,7 +100,7 @@ def main() -> None:
     try:
         allow_many_connections()
         config, stop = Config.load(arguments.folder), threading.Event()
-        apart = dataclasses.replace(config, settings=dataclasses.replace(config.settings, id="stand-ins"))
+        apart = for_stand_ins(config, max(arguments.machines))
         sessions: list[list[Session]] = []
         for machines in sorted(arguments.machines):
             sessions += [stand_in(apart, number, machines, stop) for number in range(len(sessions), machines)]

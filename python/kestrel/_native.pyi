@@ -239,7 +239,7 @@ class EtcdError(Exception):
 class EtcdClient:
     """Sends each request once, to a member that has a leader. See ``kestrel.cluster.etcd``."""
 
-    def __new__(cls, urls: Sequence[str], tls: tuple[str, str, str] | None) -> Self:
+    def __new__(cls, urls: Sequence[str], tls: tuple[str, str, str] | None, lease_seconds: int = 0) -> Self:
         """``tls`` is the authority, a certificate and its key, in PEM."""
     @property
     def cluster_id(self) -> int:

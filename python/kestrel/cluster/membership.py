@@ -6,7 +6,7 @@ from collections.abc import Callable, Collection, Iterable, Mapping
 from typing import NamedTuple
 
 from kestrel.cluster import schema
-from kestrel.cluster.etcd import Clause, Created, Entry, Etcd, Mirror
+from kestrel.cluster.etcd import Clause, Created, Entry, Etcd, Get, Mirror
 from kestrel.runtime.member import Member
 
 PREFIX = "members/"
@@ -20,6 +20,8 @@ DRAINING = "draining/"
 HEAD_KEY = "ray/head"
 #: How many nodes one process asks at a time, when it has a question for all of them.
 NODES_ASKED_AT_ONCE = 64
+#: The most nodes that one transaction reads by name. It has room for 128 operations.
+_NAMED_MAX = 120
 
 
 class FailingNode(NamedTuple):
@@ -72,6 +74,15 @@ def assemble(entries: Iterable[Entry]) -> dict[str, Member]:
 def members(etcd: Etcd) -> dict[str, Member]:
     """The nodes that are serving now. One that is still reconciling its disk is not among them."""
     return assemble(etcd.list(PREFIX, fast=True))
+
+
+def stores(etcd: Etcd, nodes: Collection[str] | None = None) -> dict[str, Member]:
+    """The same without their workers, and only those of `nodes` if given. All hosts may be asking etcd at once."""
+    if nodes is not None and len(nodes) <= _NAMED_MAX:
+        reads = etcd.txn(then=[Get(NODES + node) for node in nodes], fast=True).reads
+        return assemble(entry for found in reads for entry in found)
+    everyone = assemble(etcd.list(NODES, fast=True))
+    return {name: member for name, member in everyone.items() if nodes is None or name in nodes}
 
 
 def assemble_failing(entries: Iterable[Entry]) -> dict[str, FailingNode]:

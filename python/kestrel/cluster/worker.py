@@ -30,6 +30,8 @@ log = logging.getLogger(__name__)
 
 #: Giving up on a busy etcd would only add the start of another process to the load.
 JOIN_PATIENCE_SECONDS = 60
+#: The next verifier waits for the lease of one that is lost, and must begin before its client gives up.
+LEADERS_LEASE_SECONDS_MAX = 30
 
 
 @ray.remote(
@@ -78,7 +80,8 @@ class NodeWorker(TaskRunner):
             str(node.dir), node=node.name, client=client, threads=node.cores, host_cores=host_cores
         )
 
-        session = Session(etcd, config.settings.lease_seconds)
+        stretch_max = LEADERS_LEASE_SECONDS_MAX if config.hosts[node.host] in config.control_hosts else None
+        session = Session(etcd, config.settings.lease_seconds, stretch_max=stretch_max)
         registry.kill(f"{node.name}.worker")
         registry.record(f"{node.name}.worker", os.getpid(), lease=session.id)
         threading.Thread(

@@ -136,3 +136,17 @@ def test_an_ingest_does_not_heap_its_shards_on_the_first_nodes_that_return(start
         rig.cluster.up()
         holders = rig.listed(added.result().folder)
     assert len({node for nodes in holders.values() for node in nodes}) > 2
+
+
+def test_an_ingest_waits_for_a_second_host_to_return(start_rig, monkeypatch):
+    rig = start_rig(3)
+    for node in list(rig.config.nodes)[1:]:
+        rig.kill(node)
+    has_looked, of = threading.Event(), upload.Redundancy.of
+    monkeypatch.setattr(upload.Redundancy, "of", lambda members: (of(members), has_looked.set())[0])
+    monkeypatch.setattr(upload, "_RETURN_SECONDS", 120, raising=False)
+    with ThreadPoolExecutor() as pool:
+        added = pool.submit(rig.client.ingest, "cards", rig.parquet(SHARD_ROWS_MIN))
+        rig.until(lambda: has_looked.is_set() or added.done())
+        rig.cluster.up()
+        assert all(len(nodes) == 2 for nodes in rig.listed(added.result().folder).values())

@@ -7,7 +7,9 @@
 //! member in use is also asked, in the background, for a read that needs the quorum. It is left only for another
 //! that answers that read first, so slow disks everywhere move no one.
 //!
-//! Thousands of clients do this for ever, so each request counts. See `journal/etcd-load.md`.
+//! Thousands of clients do this for ever, so each request counts. See `journal/etcd-load.md`. And each that moves
+//! costs etcd a handshake, new watches and repeated requests. So a client that has had slow answers asks less often,
+//! and waits longer before it moves. See `journal/bug-ingest-overloaded-etcd.md`.
 
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Mutex};
@@ -21,7 +23,7 @@ use tonic::Code;
 /// A member that answered this recently is taken to be well.
 pub const FRESH: Duration = Duration::from_millis(1100);
 /// The same for watches and renewals, which are safe to repeat. Longer than the time between renewals.
-pub const LAX_FRESH: Duration = Duration::from_millis(2900);
+const LAX_FRESH: Duration = Duration::from_millis(2900);
 /// How often an open stream looks at its member.
 const PATIENCE: Duration = Duration::from_millis(250);
 /// How long the member in use may stay silent before the others are asked.
@@ -36,8 +38,21 @@ const REDIAL_AFTER: Duration = Duration::from_secs(8);
 const CHECK_PERIOD: Duration = Duration::from_secs(2);
 /// How long that member has the check to itself. Longer than an election, in which no member can answer.
 const CHECK_HEAD_START: Duration = Duration::from_millis(1500);
+/// The most lag that is allowed for. A client must still leave a frozen member well within a lease of ten seconds.
+const LAG_MAX: Duration = Duration::from_secs(1);
+/// In this time, a slow answer comes to count for half.
+const LAG_HALF_LIFE: Duration = Duration::from_secs(5);
+/// The longest that watches and renewals go without a search for a route. A new leader starts every lease afresh.
+const SEARCH_PAUSE_MAX: Duration = Duration::from_secs(2);
+/// The lease for which these times were chosen. A large cluster has longer ones, and its clients ask less often.
+const USUAL_LEASE: Duration = Duration::from_secs(10);
 /// The key that a check reads. Whether it exists, or may be read, makes no difference.
 const CHECK_KEY: &str = "/kestrel/check";
+
+/// A third of the time to spare, so that a check, a move and a renewal all fit in the lease.
+fn leisure_within(lease: Duration) -> Duration {
+    lease.saturating_sub(USUAL_LEASE) / 3
+}
 
 /// Sleeps until the last tick of the wall clock within `pause`, or for all of it if it holds none.
 ///
@@ -95,6 +110,36 @@ struct Link {
     silent_since: Option<Instant>,
 }
 
+/// The longest that one of the last answers took, and when the very last came.
+///
+/// Silence changes nothing. So an absent etcd is given no more time, and one that was overloaded no less.
+#[derive(Default)]
+struct Lag(Mutex<(Duration, Option<Instant>)>);
+
+impl Lag {
+    fn get(&self) -> Duration {
+        self.0.lock().unwrap().0
+    }
+
+    /// Waits for `request`, and notes how long it took if it succeeds.
+    async fn timing<T>(&self, request: impl Future<Output = Result<T, Error>>) -> Result<T, Error> {
+        let sent = Instant::now();
+        let reply = request.await?;
+        let mut lag = self.0.lock().unwrap();
+        let halvings = lag.1.map_or(0.0, |last| last.elapsed().div_duration_f64(LAG_HALF_LIFE).min(1.0));
+        *lag = (lag.0.div_f64(halvings.exp2()).max(sent.elapsed()).min(LAG_MAX), Some(Instant::now()));
+        Ok(reply)
+    }
+}
+
+/// Searches for a route that have failed one after another.
+struct Outage {
+    /// When the first of them ended, and the last.
+    first: Instant,
+    last: Instant,
+    fault: Fault,
+}
+
 /// The members of one etcd cluster, and which of them is in use.
 pub struct Members {
     urls: Vec<String>,
@@ -103,16 +148,19 @@ pub struct Members {
     /// The route in use, and when it last worked.
     current: Mutex<(Route, Option<Instant>)>,
     /// Held during a search for a route, so that all the waiting requests share one. Keeps its failure.
-    search: tokio::sync::Mutex<Option<(Instant, Fault)>>,
+    search: tokio::sync::Mutex<Option<Outage>>,
     /// Held during a check of the member in use. Keeps when the last one began.
     checked: Arc<tokio::sync::Mutex<Option<Instant>>>,
+    lag: Lag,
+    /// How much longer than usual the member in use may go without a probe or a check, while no request waits.
+    leisure: Mutex<Duration>,
     /// The id of the etcd cluster that last answered a probe. A restore from a backup changes it.
     pub cluster_id: AtomicU64,
 }
 
 impl Members {
-    /// Connects to none of them yet.
-    pub fn new(urls: Vec<String>, options: ConnectOptions) -> Self {
+    /// Connects to none of them yet. A member that fails will be left well within `lease`.
+    pub fn new(urls: Vec<String>, options: ConnectOptions, lease: Duration) -> Self {
         let links = Mutex::new(vec![Link::default(); urls.len()]);
         let current = Mutex::new((Route { member: 0, term: 0 }, None));
         Self {
@@ -122,13 +170,43 @@ impl Members {
             current,
             search: None.into(),
             checked: Arc::default(),
+            lag: Lag::default(),
+            leisure: leisure_within(lease).into(),
             cluster_id: 0.into(),
         }
     }
 
     /// The same members, with none of the connections.
     pub fn unconnected(&self) -> Self {
-        Self::new(self.urls.clone(), self.options.clone())
+        Self {
+            leisure: self.leisure().into(),
+            ..Self::new(self.urls.clone(), self.options.clone(), USUAL_LEASE)
+        }
+    }
+
+    /// The fault of a member that runs but is of no use. Callers wait longer if it says that etcd seems overloaded.
+    fn unready(&self, url: &str, how: &str) -> Fault {
+        let cause = if self.lag.get() >= LAG_MAX / 2 { ", and seems overloaded" } else { "" };
+        Fault::Unavailable(format!("{url} {how}{cause}"))
+    }
+
+    fn leisure(&self) -> Duration {
+        *self.leisure.lock().unwrap()
+    }
+
+    /// From now on, the client looks at its member often enough to keep a lease of this length.
+    pub fn hasten_for(&self, lease: Duration) {
+        let mut leisure = self.leisure.lock().unwrap();
+        *leisure = leisure_within(lease).min(*leisure);
+    }
+
+    /// What [`FRESH`] is for watches and renewals.
+    pub fn lax_fresh(&self) -> Duration {
+        LAX_FRESH + self.leisure()
+    }
+
+    fn request_timeout(&self) -> Duration {
+        REQUEST_TIMEOUT + 3 * self.lag.get()
     }
 
     async fn client(&self, member: usize) -> Result<Client, Error> {
@@ -143,48 +221,52 @@ impl Members {
     pub async fn status(&self, member: usize, limit: Duration) -> Option<Result<StatusResponse, Error>> {
         {
             let link = &mut self.links.lock().unwrap()[member];
-            if link.silent_since.is_some_and(|since| since.elapsed() > REDIAL_AFTER) {
+            if link
+                .silent_since
+                .is_some_and(|since| since.elapsed() > REDIAL_AFTER + self.leisure() + 24 * self.lag.get())
+            {
                 *link = Link::default();
             }
             link.silent_since.get_or_insert_with(Instant::now);
         }
-        let reply = timeout(limit, async { self.client(member).await?.status().await }).await.ok()?;
+        let ask = self.lag.timing(async { self.client(member).await?.status().await });
+        let reply = timeout(limit, ask).await.ok()?;
         self.links.lock().unwrap()[member].silent_since = None;
         Some(reply)
     }
 
     async fn probe(&self, member: usize) -> Result<Route, Fault> {
         let url = &self.urls[member];
-        match self.status(member, STATUS_TIMEOUT).await {
+        match self.status(member, STATUS_TIMEOUT + (4 * self.lag.get()).max(self.leisure() / 4)).await {
             Some(Ok(status)) if status.leader() != 0 && !status.is_learner() => {
                 self.cluster_id.store(status.header().map_or(0, |h| h.cluster_id()), Ordering::Relaxed);
                 Ok(Route { member, term: status.raft_term() })
             }
-            Some(Ok(_)) => Err(Fault::Unavailable(format!("{url} has no leader"))),
+            Some(Ok(_)) => Err(self.unready(url, "has no leader")),
             Some(Err(error)) => Err(match Fault::from(error) {
                 Fault::Denied(reason) => Fault::Denied(reason),
                 _ => Fault::Unavailable(format!("cannot connect to {url}")),
             }),
-            None => Err(Fault::Unavailable(format!("{url} is silent"))),
+            None => Err(self.unready(url, "is silent")),
         }
     }
 
     fn recent_route(&self, fresh: Duration) -> Option<Route> {
         let (route, heard) = *self.current.lock().unwrap();
-        heard.is_some_and(|heard| heard.elapsed() < fresh).then_some(route)
+        heard.is_some_and(|heard| heard.elapsed() < fresh + 3 * self.lag.get()).then_some(route)
     }
 
-    /// A route to use now. Starts a check of its member, if one is due.
-    async fn route(self: &Arc<Self>, fresh: Duration) -> Result<Route, Fault> {
+    /// A route to use now. Starts a check of its member, if one has been due for `leisure`.
+    async fn route(self: &Arc<Self>, fresh: Duration, leisure: Duration) -> Result<Route, Fault> {
         let route = self.answering_route(fresh).await?;
         if self.urls.len() > 1
             && let Ok(mut checked) = self.checked.clone().try_lock_owned()
-            && checked.is_none_or(|began| began.elapsed() > CHECK_PERIOD)
+            && checked.is_none_or(|began| began.elapsed() > CHECK_PERIOD + leisure + 3 * self.lag.get())
         {
             *checked = Some(Instant::now());
             let members = self.clone();
             tokio::spawn(async move {
-                let _ = timeout(REQUEST_TIMEOUT, members.leave_if_stuck(route.member)).await;
+                let _ = timeout(members.request_timeout(), members.leave_if_stuck(route.member)).await;
                 drop(checked);
             });
         }
@@ -193,12 +275,14 @@ impl Members {
 
     /// Ends when `member` answers a read that needs the quorum, or when another has, and has taken its place.
     async fn leave_if_stuck(&self, member: usize) {
-        let read = |member| async move { self.client(member).await?.get(CHECK_KEY, None).await };
+        let read =
+            |member| self.lag.timing(async move { self.client(member).await?.get(CHECK_KEY, None).await });
         let rivals = (0..self.urls.len()).filter(|&other| other != member).map(|other| {
             Box::pin(async move {
-                sleep(CHECK_HEAD_START).await;
+                sleep(CHECK_HEAD_START + self.lag.get()).await;
                 read(other).await?;
-                sleep(PATIENCE).await; // If all were waiting for the same thing, `member` answers now too.
+                // If all were waiting for the same thing, `member` answers now too.
+                sleep(PATIENCE + self.lag.get()).await;
                 self.probe(other).await
             })
         });
@@ -234,11 +318,22 @@ impl Members {
         if let Some(route) = self.recent_route(fresh) {
             return Ok(route);
         }
-        if let Some((_, fault)) = failure.as_ref().filter(|(ended, _)| *ended > asked) {
-            return Err(fault.clone());
+        if let Some(outage) = failure.as_ref() {
+            // Thousands of clients that searched without a pause would leave the members no time for an election.
+            let mut pause_max = self.leisure() / 4;
+            if fresh >= LAX_FRESH {
+                pause_max += SEARCH_PAUSE_MAX;
+            }
+            let pause = (outage.last - outage.first + self.leisure() / 4) / 4 + self.lag.get();
+            if outage.last > asked || outage.last.elapsed() < pause.min(pause_max) {
+                return Err(outage.fault.clone());
+            }
         }
-        let route =
-            self.find_route().await.inspect_err(|fault| *failure = Some((Instant::now(), fault.clone())))?;
+        let found = self.find_route().await;
+        let last = Instant::now();
+        let first = failure.as_ref().map_or(last, |outage| outage.first);
+        *failure = found.clone().err().map(|fault| Outage { first, last, fault });
+        let route = found?;
         *self.current.lock().unwrap() = (route, Some(Instant::now()));
         Ok(route)
     }
@@ -248,12 +343,13 @@ impl Members {
         let last = self.current.lock().unwrap().0;
         let first_failed = tokio::sync::Notify::new();
         let denial = Mutex::new(None);
+        let head_start = HEAD_START + (2 * self.lag.get()).max(self.leisure() / 8);
         let probes = (0..self.urls.len()).map(|rank| {
             let (first_failed, denial) = (&first_failed, &denial);
             let failed = first_failed.notified();
             Box::pin(async move {
                 if rank > 0 {
-                    let _ = timeout(HEAD_START, failed).await;
+                    let _ = timeout(head_start, failed).await;
                     sleep(STAGGER * (rank as u32 - 1)).await;
                 }
                 let outcome = self.probe((last.member + rank) % self.urls.len()).await;
@@ -273,8 +369,8 @@ impl Members {
     /// Resolves once a request sent by `route` is no longer worth waiting for.
     async fn superseded(self: &Arc<Self>, route: Route, pause: Duration) {
         loop {
-            sleep(pause).await;
-            if self.route(pause).await.is_ok_and(|now| now != route) {
+            sleep(pause + self.lag.get()).await;
+            if self.route(pause, Duration::ZERO).await.is_ok_and(|now| now != route) {
                 return;
             }
         }
@@ -284,7 +380,8 @@ impl Members {
     pub async fn deaf(self: &Arc<Self>, route: Route) {
         loop {
             sleep_to_a_tick(PATIENCE).await;
-            if self.route(LAX_FRESH).await.is_ok_and(|now| now.member != route.member) {
+            if self.route(self.lax_fresh(), self.leisure()).await.is_ok_and(|now| now.member != route.member)
+            {
                 return;
             }
         }
@@ -299,12 +396,12 @@ impl Members {
     where
         F: Future<Output = Result<T, Error>>,
     {
-        let route = self.route(fresh).await?;
+        let route = self.route(fresh, self.leisure()).await?;
         let outcome = tokio::select! {
-            reply = request(self.client(route.member).await?, route) => reply.map_err(Fault::from),
+            reply = self.lag.timing(request(self.client(route.member).await?, route)) => reply.map_err(Fault::from),
             // Lax requests look seldom: thousands of them wait together, just when etcd has least time.
             () = self.superseded(route, fresh / 4) => Err(Fault::Unknown("its member or leader changed".into())),
-            () = sleep(REQUEST_TIMEOUT) => Err(Fault::Unknown("the request timed out".into())),
+            () = sleep(self.request_timeout()) => Err(Fault::Unknown("the request timed out".into())),
         };
         let mut current = self.current.lock().unwrap();
         if current.0 == route {

@@ -12,7 +12,7 @@ use etcd_client::{
     DeleteOptions, Error, EventType, GetOptions, Identity, KeyValue, LeaseKeepAliveStream, LeaseKeeper,
     MemberAddOptions, PutOptions, TlsOptions, Txn, TxnOp, TxnOpResponse, WatchOptions, WatchStream,
 };
-use failover::{FRESH, Fault, LAX_FRESH, Members, Route, sleep_to_a_tick};
+use failover::{FRESH, Fault, Members, Route, sleep_to_a_tick};
 use per_process::PerProcess;
 use pyo3::exceptions::{PyException, PyValueError};
 use pyo3::prelude::*;
@@ -139,15 +139,20 @@ impl EtcdClient {
 
 #[pymethods]
 impl EtcdClient {
-    /// `tls` is the authority, a certificate and its key, in PEM.
+    /// `tls` is the authority, a certificate and its key, in PEM. Watches leave a failed member within `lease_seconds`.
     #[new]
-    fn new(urls: Vec<String>, tls: Option<(String, String, String)>) -> Self {
+    #[pyo3(signature = (urls, tls, lease_seconds=0))]
+    fn new(urls: Vec<String>, tls: Option<(String, String, String)>, lease_seconds: u64) -> Self {
+        kestrel_store::Credentials::prefer_cheap_handshakes();
         let mut options = ConnectOptions::new().with_require_leader(true);
         if let Some((authority, certificate, key)) = tls {
             let trust = TlsOptions::new().ca_certificate(Certificate::from_pem(authority));
             options = options.with_tls(trust.identity(Identity::from_pem(certificate, key)));
         }
-        Self { template: Members::new(urls, options), members: PerProcess::empty() }
+        Self {
+            template: Members::new(urls, options, Duration::from_secs(lease_seconds)),
+            members: PerProcess::empty(),
+        }
     }
 
     /// Whether the comparisons held, the revision, the id of the member that answered, and what each read found.
@@ -184,6 +189,7 @@ impl EtcdClient {
     /// Grants a lease, and renews it every `period` seconds until it is lost or dropped.
     fn lease(&self, py: Python<'_>, seconds: i64, period: f64) -> PyResult<Lease> {
         let id = self.send(py, |mut client| async move { client.lease_grant(seconds, None).await })?.id();
+        self.connections(py).hasten_for(Duration::from_secs(seconds.unsigned_abs()));
         let lost = watch::Sender::new(false);
         runtime(py).spawn(renew(self.connections(py), id, Duration::from_secs_f64(period), lost.clone()));
         Ok(Lease { id, lost })
@@ -196,7 +202,7 @@ impl EtcdClient {
     fn watch(&self, py: Python<'_>, prefix: String, after: i64) -> PyResult<Watch> {
         let options = WatchOptions::new().with_prefix().with_start_revision(after + 1);
         let members = self.connections(py);
-        let open = members.send(LAX_FRESH, |client, _| async move {
+        let open = members.send(members.lax_fresh(), |client, _| async move {
             client
                 .watch_client()
                 .max_decoding_message_size(REPLY_BYTES_MAX)
@@ -287,7 +293,7 @@ async fn renew(members: Arc<Members>, id: i64, period: Duration, lost: watch::Se
     let (mut pause, mut kept) = (period, None);
     while !*lost.borrow() {
         sleep_to_a_tick(pause).await;
-        let renewal = members.send(LAX_FRESH, |client, route| {
+        let renewal = members.send(members.lax_fresh(), |client, route| {
             // A member that has been left may be a deposed leader, whose renewals count for nothing.
             let open = kept.take().and_then(|(open, by)| (by == route).then_some(open));
             renew_once(client, id, open)

@@ -6,6 +6,7 @@ use std::{mem, process};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::runtime::{Builder, Handle, Runtime};
 
+use super::Credentials;
 use crate::Result;
 
 pub const DISK_THREADS_MAX: usize = 56;
@@ -23,7 +24,7 @@ impl Background {
         // the connection that fails will say so.
         let limit = getrlimit(Resource::Nofile);
         let _ = setrlimit(Resource::Nofile, Rlimit { current: limit.maximum, ..limit });
-        prefer_cheap_handshakes();
+        Credentials::prefer_cheap_handshakes();
         let cores = std::thread::available_parallelism().map_or(1, usize::from);
         let runtime = Builder::new_multi_thread()
             .thread_name(name)
@@ -45,13 +46,15 @@ impl Background {
     }
 }
 
-/// The default key exchange, P-384, costs a node with a thousand peers two seconds more than X25519.
-#[expect(deprecated, reason = "tonic's `tls-ring` uses this provider too")]
-fn prefer_cheap_handshakes() {
-    let mut provider = rustls::crypto::ring::default_provider();
-    provider.kx_groups.retain(|group| group.name() != rustls::NamedGroup::secp384r1);
-    // A provider that is there already works as well, only more slowly.
-    let _ = provider.install_default();
+impl Credentials {
+    /// The default key exchange, P-384, costs a node with a thousand peers two seconds more than X25519.
+    #[expect(deprecated, reason = "tonic's `tls-ring` uses this provider too")]
+    pub fn prefer_cheap_handshakes() {
+        let mut provider = rustls::crypto::ring::default_provider();
+        provider.kx_groups.retain(|group| group.name() != rustls::NamedGroup::secp384r1);
+        // A provider that is there already works as well, only more slowly.
+        let _ = provider.install_default();
+    }
 }
 
 impl Drop for Background {

@@ -9,6 +9,7 @@ import contextlib
 import copy
 import json
 import logging
+import random
 import threading
 import time
 from collections.abc import Callable, Iterator, Sequence
@@ -28,6 +29,8 @@ Answer = TypeVar("Answer")
 PATIENCE_SECONDS = 10.0
 #: How long to keep trying one server, when there are others to ask.
 _ONE_MEMBER_SECONDS = 2.0
+#: The words of those faults which show that etcd is busy, and not absent.
+_SIGNS_OF_OVERLOAD = ("timed out", "leader changed", "too many requests", "seems overloaded")
 #: Whoever finds that two members differ writes this key, and their hosts then compare them. See `corruption`.
 DISAGREEMENT = "etcd-disagreement"
 
@@ -146,6 +149,10 @@ class Etcd:
         self.client = client
         self._fence = fence
         self.patience = patience
+        #: For up to this long, its patience begins anew whenever etcd is found to be busy rather than absent.
+        self.patience_while_busy = 0.0
+        #: In a large cluster, shorter leases are lengthened to this.
+        self.lease_seconds_min = 0
         self._root = f"/kestrel/{cluster_id}/"
         self._generation: _Generation | None = _Generation()
         #: Gives a connection to each single server that `client` may ask. See `each_member`.
@@ -177,6 +184,7 @@ class Etcd:
         for client in self.member_clients():
             other = copy.copy(self)
             other.client, other.patience, other.member_clients = client, _ONE_MEMBER_SECONDS, tuple
+            other.patience_while_busy = 0
             yield other
 
     def with_every_member(self) -> Self:
@@ -216,7 +224,7 @@ class Etcd:
     def report_disagreement(self) -> None:
         """Asks for the members to be compared now. It tries once, since they are also compared periodically."""
         once = copy.copy(self)
-        once.patience, once.member_clients, once.ballot = 0, tuple, None
+        once.patience, once.patience_while_busy, once.member_clients, once.ballot = 0, 0, tuple, None
         with contextlib.suppress(KestrelError):
             once.put(DISAGREEMENT, True)
 
@@ -364,9 +372,11 @@ class Etcd:
 
     def call(self, method: Callable, *arguments: Any, idempotent: bool = False) -> Any:
         """Calls a method of `self.client`, again and again while that is safe and may help."""
-        deadline = time.monotonic() + self.patience
+        began = time.monotonic()
+        deadline = began + self.patience
         maybe_applied, has_moved, pause = False, False, 0.02
         while True:
+            sent = time.monotonic()
             try:
                 return method(*arguments)
             except _native.EtcdError as error:
@@ -378,6 +388,10 @@ class Etcd:
             if kind == "rejected":
                 raise Rejected(f"etcd refused a request: {reason}")
             maybe_applied |= kind == "unknown"
+            if any(sign in reason for sign in _SIGNS_OF_OVERLOAD):
+                deadline = max(
+                    deadline, min(time.monotonic() + self.patience, began + self.patience_while_busy)
+                )
             if idempotent and not has_moved and "member or leader changed" in reason:
                 # Leaving a stuck member may take all the patience, and the next one has just answered.
                 has_moved = True
@@ -388,7 +402,9 @@ class Etcd:
                     remedy = "the members of etcd differ, so it refuses: `kestrel status` has the remedy"
                 failure = Unknown if maybe_applied else UnavailableError
                 raise failure(f"no answer from etcd ({reason}): {remedy}")
-            time.sleep(pause)
+            # A request that timed out may still be in etcd's queue, like those of all who sent theirs with it.
+            backlog = min(time.monotonic() - sent, deadline - time.monotonic()) * ("timed out" in reason)
+            time.sleep(random.uniform(pause, max(1.5 * pause, backlog / 2)))
             pause = min(1.3 * pause, 0.3)
 
     def _entry(self, key: str, text: str, created: int, modified: int, lease: int) -> Entry:
@@ -472,8 +488,10 @@ class Mirror:
 class Session:
     """A lease, renewed in the background until it is closed, or until etcd says that it has expired."""
 
-    def __init__(self, etcd: Etcd, ttl: int) -> None:
+    def __init__(self, etcd: Etcd, ttl: int, *, stretch_max: int | None = None) -> None:
+        """A large cluster stretches `ttl`, but not beyond `stretch_max` seconds. Give that if a successor waits."""
         self.etcd = etcd
+        ttl = max(ttl, min(etcd.lease_seconds_min, stretch_max or etcd.lease_seconds_min))
         self._lease = etcd.call(etcd.client.lease, ttl, ttl / 4, idempotent=True)
         self.id: int = self._lease.id
 

@@ -26,16 +26,33 @@ _FIND_SECONDS = 5.0
 #: How long a start waits for the user's own etcd, before it goes on without having counted the members.
 #: It outlasts an election that has to be repeated.
 _START_SECONDS = 6.0
+#: Leases grow with the cluster, so that its renewals and checks cost etcd no more. See journal/etcd-load.md.
+_LEASE_SECONDS_PER_HOST = 0.3
+#: Repair waits for a silent node's lease. Jobs do not.
+_LEASE_SECONDS_MAX = 60
 
 
-def connect(config: Config, patience: float = PATIENCE_SECONDS, fence: Fence | None = None) -> Etcd:
+def lease_for_size(config: Config) -> int:
+    """The shortest lease, in seconds, that all the hosts of this cluster can keep up at once."""
+    return min(int(_LEASE_SECONDS_PER_HOST * len(config.hosts)), _LEASE_SECONDS_MAX)
+
+
+def connect(config: Config, patience: float | None = None, fence: Fence | None = None) -> Etcd:
     """Connects lazily. A read-only credential gets a client that can only read, by way of the hosts.
 
     A host's processes pass the host's `fence`. The default is the user's. The client serves one generation
-    of the catalog.
+    of the catalog. A user's client that is given no `patience` waits for a busy etcd for up to `stall_seconds`.
     """
-    secrets, fence = config.secrets, fence or Fence.of_user(config)
-    if secrets.read_only:
+    etcd = _connect(
+        config, PATIENCE_SECONDS if patience is None else patience, fence or Fence.of_user(config)
+    )
+    if patience is None and fence is None:
+        etcd.patience_while_busy = config.settings.stall_seconds
+    return etcd
+
+
+def _connect(config: Config, patience: float, fence: Fence) -> Etcd:
+    if config.secrets.read_only:
         from kestrel.cluster.etcd.gateway import Gateway
 
         return Gateway(config, patience, fence)
@@ -43,7 +60,7 @@ def connect(config: Config, patience: float = PATIENCE_SECONDS, fence: Fence | N
         etcd = Etcd(_outside_client(config, urls), config.settings.id, patience)
         etcd.member_clients = cache(lambda: [_outside_client(config, [url]) for url in urls])
         etcd.find_members = partial(_find_members, config)
-        etcd.seconders = _advertised
+        etcd.seconders, etcd.lease_seconds_min = _advertised, lease_for_size(config)
         return etcd
     hosts = config.control_hosts
     first = os.getpid() % min(3, len(hosts))  # Spreads clients over the usual members.
@@ -112,7 +129,8 @@ def require_second_member(config: Config) -> None:
 
 def _outside_client(config: Config, urls: list[str]) -> _native.EtcdClient:
     parts = ("ca", "cert", "key") if urls[0].startswith("https:") else ()
-    return _native.EtcdClient(urls, tuple(config.secrets.read(f"etcd-{part}.pem") for part in parts) or None)
+    tls = tuple(config.secrets.read(f"etcd-{part}.pem") for part in parts) or None
+    return _native.EtcdClient(urls, tls, lease_for_size(config))
 
 
 def request_bytes_max(config: Config) -> int:
@@ -123,6 +141,7 @@ def request_bytes_max(config: Config) -> int:
 def connect_to(config: Config, hosts: Sequence[str], patience: float, fence: Fence | None = None) -> Etcd:
     """A client of just those members of the cluster's own etcd that run on `hosts`."""
     etcd = connect_urls(config, [config.hosts[name].etcd_url for name in hosts], patience, fence)
+    etcd.lease_seconds_min = lease_for_size(config)
     if len(config.control_hosts) > 1:
         etcd.seconders = partial(_relayed, config)
     if len(hosts) > 1:
@@ -133,5 +152,7 @@ def connect_to(config: Config, hosts: Sequence[str], patience: float, fence: Fen
 
 def connect_urls(config: Config, urls: list[str], patience: float, fence: Fence | None = None) -> Etcd:
     """A client of servers that hold this cluster's certificates, whichever generation they are of."""
-    client = _native.EtcdClient(urls, (config.secrets.authority, *config.secrets.identity()))
+    client = _native.EtcdClient(
+        urls, (config.secrets.authority, *config.secrets.identity()), lease_for_size(config)
+    )
     return Etcd(client, config.settings.id, patience, fence).across_restores()

@@ -118,11 +118,15 @@ def _clusters_in(database: Path, _version: int) -> frozenset[str]:
     return frozenset()
 
 
-def ask_host(config: Config, name: str, body: str = "", calls: web.Calls | None = None) -> Report | None:
+def ask_host(
+    config: Config, name: str, body: str = "", calls: web.Calls | None = None, timeout_min: float = 0
+) -> Report | None:
     """That host's report, if it answers."""
     host = config.hosts[name]
     with contextlib.suppress(KestrelError):
-        values = json.loads(web.fetch(config, (host.ip, host.port), PATH, body, web.FETCH_SECONDS, calls))
+        values = json.loads(
+            web.fetch(config, (host.ip, host.port), PATH, body, max(web.FETCH_SECONDS, timeout_min), calls)
+        )
         return Report(*values[: len(Report._fields)])  # A later release may have added some.
 
 

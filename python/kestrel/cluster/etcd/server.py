@@ -1,9 +1,11 @@
 """Finds etcd's programs, and gives the server its flags."""
 
+import contextlib
 import os
 import shutil
 import subprocess
 import sys
+from pathlib import Path
 
 from kestrel.cluster.config import Config
 from kestrel.cluster.errors import ConfigError
@@ -21,6 +23,11 @@ ALONE: dict[str, object] = {
 }
 #: How long the server has to print its version.
 _VERSION_SECONDS = 30
+#: Three times the usual share of a busy core. Its host's node, supervisor and network need the core too.
+_NICENESS = -5
+#: How long the members wait for a silent leader: etcd's default, what each host warrants, and the most, which
+#: leaves room for an election within a client's patience.
+_ELECTION_MS_MIN, _ELECTION_MS_PER_HOST, _ELECTION_MS_MAX = 1000, 30, 3000
 _SERVER_FLAGS = (
     "--logger=zap",
     "--log-level=warn",
@@ -76,6 +83,22 @@ def server_flags(config: Config) -> list[str]:
     return flags
 
 
+def favour(session: int) -> None:
+    """Raises the priority of the server that leads this session, if this user may. The whole cluster waits for it.
+
+    Linux shares a core between sessions first, but not within a control group, so both kinds of priority are set.
+    """
+    with contextlib.suppress(OSError):
+        os.setpriority(os.PRIO_PGRP, session, os.nice(0) + _NICENESS)
+        Path(f"/proc/{session}/autogroup").write_text(str(_NICENESS))
+
+
+def election_options(hosts: int) -> dict[str, object]:
+    """Heartbeats queue behind the clients' requests, and an election in such a rush ends every request and watch."""
+    timeout = min(_ELECTION_MS_PER_HOST * hosts, _ELECTION_MS_MAX)
+    return {"election-timeout": timeout} if timeout > _ELECTION_MS_MIN else {}
+
+
 def server_command(registry: ProcessRegistry, options: dict[str, object]) -> list[str]:
     """The command that runs this host's member. `options` add to the usual ones, or override them."""
     host = registry.host
@@ -86,6 +109,7 @@ def server_command(registry: ProcessRegistry, options: dict[str, object]) -> lis
         "listen-peer-urls": host.etcd_peer_url,
         "initial-advertise-peer-urls": host.etcd_peer_url,
         "quota-backend-bytes": registry.config.settings.etcd_quota_mib << 20,
+        **election_options(len(registry.config.hosts)),
     }
     for name, path in zip(("trusted-ca", "cert", "key"), registry.certificate_files("etcd"), strict=True):
         usual |= {f"{name}-file": path, f"peer-{name}-file": path}

@@ -27,7 +27,7 @@ from kestrel.cluster.etcd.members import (
     members,
     members_known_to,
 )
-from kestrel.cluster.etcd.server import SERVER_ENV, server_command, server_flags, server_version
+from kestrel.cluster.etcd.server import SERVER_ENV, favour, server_command, server_flags, server_version
 from kestrel.cluster.etcd.vouching import Word
 from kestrel.cluster.processes import ProcessRegistry
 from kestrel.cluster.restore import write_offs
@@ -248,7 +248,9 @@ class EtcdSupervisor:
             command = server_command(self._registry, options)
             diagnosis.require_upgrade_path(self._disk, server_version(self._config))
             log_start = diagnosis.log_length(self._registry.log_path("etcd"))
-            self._tend(self._registry.start("etcd", command, SERVER_ENV, start_new_session=True), log_start)
+            process = self._registry.start("etcd", command, SERVER_ENV, start_new_session=True)
+            favour(process.pid)
+            self._tend(process, log_start)
 
     def _tend(self, process: Process, log_start: int) -> None:
         started, self._waiting = time.monotonic(), ""

@@ -65,7 +65,8 @@ class RayHost:
             # The last candidates go first: they hold no etcd member, so losing one costs less.
             self._stop.wait(0.1 * self._registry.config.control_hosts[::-1].index(host))
         head = {"host": host.name, "address": self._settings.ray_address or f"{host.ip}:{host.head_port}"}
-        with Session(self._etcd, self._settings.lease_seconds) as session:
+        seconds = self._settings.lease_seconds
+        with Session(self._etcd, seconds, stretch_max=seconds) as session:
             if not (leadership := campaign(session, HEAD_KEY, head, self._stop)):
                 return
             log.info("this host is Ray's head, epoch %d", leadership.revision)

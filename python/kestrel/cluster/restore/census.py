@@ -11,6 +11,7 @@ from kestrel.cluster import membership, web
 from kestrel.cluster.config import Config
 from kestrel.cluster.etcd import Etcd, Get
 from kestrel.cluster.etcd.cold_start import latest_generation
+from kestrel.cluster.etcd.connection import lease_for_size
 from kestrel.cluster.etcd.disk import ARE_YOU_SURE, EtcdDisk, ask_host
 from kestrel.cluster.etcd.fence import Fence
 from kestrel.cluster.etcd.members import DESIRED_MEMBERS
@@ -71,9 +72,11 @@ def _hosts_that_know_nothing_newer(config: Config, etcd: Etcd, generation: int) 
     """Each with whether it is sure. The control hosts first, which are nearly always enough, and then the nodes' hosts."""
 
     silent = []
+    # Every host may be asking at once. Each that gave up would waste a handshake, and then ask half the nodes.
+    timeout_min = lease_for_size(config) / 4
 
     def ask_control_host(name: str, calls: web.Calls) -> tuple[str, bool] | None:
-        if not (report := ask_host(config, name, ARE_YOU_SURE, calls)):
+        if not (report := ask_host(config, name, ARE_YOU_SURE, calls, timeout_min)):
             silent.append(name)
         elif latest_generation({name: report}) <= generation:
             return name, not report.is_unsure

@@ -14,8 +14,11 @@ _RETRY_SECONDS = 0.5
 
 
 def wait(config: Config, etcd: Etcd, seconds: float, stop: threading.Event | None = None) -> None:
-    """Returns once it is sure that no other catalog had begun when it was called. Raises if the time runs out."""
-    deadline, stop = time.monotonic() + seconds, stop or threading.Event()
+    """Returns once it is sure that no other catalog had begun when it was called. Raises if the time runs out.
+
+    In a large cluster the hosts have as long as a lease, since all the others may be asking them too.
+    """
+    deadline, stop = time.monotonic() + max(seconds, etcd.lease_seconds_min), stop or threading.Event()
     while reason := census.doubt(config, etcd):
         if time.monotonic() > deadline or stop.wait(_RETRY_SECONDS):
             raise MayBeReplaced(reason)

@@ -70,7 +70,7 @@ def store_label(client: StoreClient, etcd: Etcd, folder: str, sealing: Sequence[
     label = {"manifest": values[keys.manifest(folder)], "records": records}
     name, data = _as_a_writers(folder, label)
 
-    members, draining = membership.members(etcd), catalog.draining(etcd)
+    members, draining = membership.stores(etcd), catalog.draining(etcd)
     holders = dict.fromkeys(node for file in Manifest.decode(label["manifest"]).files for node in file.nodes)
     candidates = holders | dict.fromkeys(node for node in members if node not in draining)
     redundancy, untried = Redundancy.of(members.values()), [members[n] for n in candidates if n in members]
@@ -90,7 +90,7 @@ def store_label(client: StoreClient, etcd: Etcd, folder: str, sealing: Sequence[
 
 def store_marks(client: StoreClient, etcd: Etcd, folder: str, manifest: Manifest) -> None:
     """Tells the holders that the folder is sealed. Raises unless one holder of each file has heard."""
-    members, errors = membership.members(etcd), []
+    members, errors = membership.stores(etcd, {node for file in manifest.files for node in file.nodes}), []
 
     def tell(node: str) -> str | None:
         try:
@@ -101,7 +101,7 @@ def store_marks(client: StoreClient, etcd: Etcd, folder: str, manifest: Manifest
             return node if error.kind == "disk-full" else None
         return node
 
-    told = set(in_parallel(tell, {node for file in manifest.files for node in file.nodes} & members.keys()))
+    told = set(in_parallel(tell, members))
     if any(told.isdisjoint(file.nodes) for file in manifest.files):
         raise explain(f"{manifest.owner} is recorded, but its holders have stopped answering", errors)
 

@@ -31,6 +31,8 @@ _DOUBTS_MAX = 3
 _OVERLOAD_MAX = 2
 #: That is, until none has for this long.
 _JOINING_SECONDS = 5
+#: How long the nodes have to join again, as they do after an outage of etcd, while too few are up to hold the copies.
+_RETURN_SECONDS = 10
 
 
 class FolderLost(Exception):
@@ -39,14 +41,16 @@ class FolderLost(Exception):
 
 def takers(etcd: Etcd) -> tuple[dict[str, Member], Redundancy]:
     """The nodes that may be given new files, and how those are to be spread."""
-    draining, members = catalog.draining(etcd), membership.members(etcd)
-    found = {name: member for name, member in members.items() if name not in draining}
-    if not (redundancy := Redundancy.of(members.values())).is_met(found.values()):
-        raise UnavailableError(
-            f"ingest needs {redundancy} to store its copies, and no {redundancy.next_holder(found.values())} "
-            "is up; nothing was added: start one"
-        )
-    return found, redundancy
+    for _ in range(_RETURN_SECONDS):
+        draining, members = catalog.draining(etcd), membership.stores(etcd)
+        found = {name: member for name, member in members.items() if name not in draining}
+        if (redundancy := Redundancy.of(members.values())).is_met(found.values()):
+            return found, redundancy
+        time.sleep(1)
+    raise UnavailableError(
+        f"ingest needs {redundancy} to store its copies, and no {redundancy.next_holder(found.values())} "
+        "is up; nothing was added: start one"
+    )
 
 
 class _Stored(NamedTuple):
@@ -91,8 +95,8 @@ class Upload:
             for index, shard in in_parallel(lambda item: (item[0], self._store(*item)), pending.items()):
                 self._stored[index] = shard
                 progress(self._bounds[min(len(self._stored), len(self._bounds) - 1)])
-            self._takers, self._redundancy = self._settled_takers()
-            pending = self._in_doubt()
+            if pending := self._in_doubt():
+                self._takers, self._redundancy = self._settled_takers()
         return [shard.file for shard in self._stored.values()]
 
     def digest(self) -> str:
@@ -102,7 +106,7 @@ class Upload:
     def is_still_stored(self) -> bool:
         """Whether files have not vanished under a holder that stayed. Ask just before the record, and if it is
         false, call `store` again. `holders_stay` answers for the holders that did not stay."""
-        shown = self._shown(membership.members(self._etcd))
+        shown = self._shown()
         stored = self._stored.values()
         return all(self._named(file) in shown[m] for file, members in stored for m in members if m in shown)
 
@@ -150,7 +154,7 @@ class Upload:
         return sum(entry.value[field] for entry in others + batches)
 
     def _in_doubt(self) -> dict[int, Iterable[str]]:
-        shown = self._shown(self._takers)
+        shown = self._shown(leaving=catalog.draining(self._etcd))
         lacking = {
             index: [m for m in members if self._named(file) not in shown.get(m, ())]
             for index, (file, members) in self._stored.items()
@@ -161,9 +165,10 @@ class Upload:
     def _named(self, file: DurableFile) -> tuple[str, str]:
         return file.path(self.folder), file.checksum
 
-    def _shown(self, members: dict[str, Member]) -> dict[Member, set[tuple[str, str]]]:
-        """What each holder has now, of those that are still among `members`."""
+    def _shown(self, leaving: Iterable[str] = ()) -> dict[Member, set[tuple[str, str]]]:
+        """What each holder has now, of those that have stayed and are not `leaving`."""
         holders = {member for shard in self._stored.values() for member in shard.members}
+        members = membership.stores(self._etcd, {member.name for member in holders}.difference(leaving))
         holders = [member for member in holders if membership.has_stayed(member, members)]
         return dict(zip(holders, in_parallel(self._files_on, holders, NODES_ASKED_AT_ONCE), strict=True))
 
