@@ -76,11 +76,9 @@ pub fn take_cells(input: &mut BitReader, dim: usize, cells: &mut [i32]) -> Optio
 fn encode<S: Simd>(simd: S, dim: usize, cells: &[i32], out: &mut BitWriter) {
     let Some((first, rest)) = cells.split_at_checked(dim) else { return };
     let choice = choose_inertia(dim, cells);
-    let width = first.iter().map(|&cell| bit_length(fold_sign(cell.into()))).max().unwrap_or(0);
-    out.reserve(8 + 32 * dim);
+    out.reserve(2);
     out.put(choice as u64, 2);
-    out.put(width.into(), 6);
-    out.put_all(first.iter().map(|&cell| (fold_sign(cell.into()), width)));
+    put_first_row(first, out);
 
     let mut mean = MovingMean::new(first, INERTIAS[choice]);
     let (mut writer, mut tile) = (ResidualWriter::new(dim, rest.len() / dim), vec![0; LANES * dim]);
@@ -97,14 +95,28 @@ fn encode<S: Simd>(simd: S, dim: usize, cells: &[i32], out: &mut BitWriter) {
 fn decode<S: Simd>(simd: S, input: &mut BitReader, dim: usize, cells: &mut [i32]) -> Option<()> {
     let Some((first, rest)) = cells.split_at_mut_checked(dim) else { return Some(()) };
     let inertia = INERTIAS[input.take(2)? as usize];
-    let width = Some(input.take(6)? as u32).filter(|&width| width <= u32::BITS)?;
-    for cell in &mut *first {
-        *cell = unfold_sign(input.take(width)?) as i32;
-    }
+    take_first_row(input, first)?;
     read_residuals(simd, input, dim, rest)?;
     let mut mean = MovingMean::new(first, inertia);
     for row in rest.chunks_exact_mut(dim) {
         mean.restore(row);
+    }
+    Some(())
+}
+
+/// Writes a row that nothing predicts.
+pub fn put_first_row(row: &[i32], out: &mut BitWriter) {
+    let width = row.iter().map(|&cell| bit_length(fold_sign(cell.into()))).max().unwrap_or(0);
+    out.reserve(6 + 32 * row.len());
+    out.put(width.into(), 6);
+    out.put_all(row.iter().map(|&cell| (fold_sign(cell.into()), width)));
+}
+
+/// Undoes [`put_first_row`].
+pub fn take_first_row(input: &mut BitReader, row: &mut [i32]) -> Option<()> {
+    let width = Some(input.take(6)? as u32).filter(|&width| width <= u32::BITS)?;
+    for cell in row {
+        *cell = unfold_sign(input.take(width)?) as i32;
     }
     Some(())
 }

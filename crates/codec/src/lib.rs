@@ -37,6 +37,7 @@ macro_rules! lanes {
     };
 }
 
+mod adaptive;
 mod ans;
 mod bits;
 mod cells;
@@ -53,8 +54,11 @@ mod sketch;
 mod sorted;
 #[cfg(test)]
 mod testing;
+mod tree;
 mod twins;
+mod uses;
 
+pub use adaptive::{NumberReader, NumberWriter};
 pub use flags::{read_flags, write_flags};
 pub use lists::{read_lists, write_lists};
 pub use numbers::{
@@ -63,5 +67,10 @@ pub use numbers::{
 };
 pub use packing::{pack, unpack};
 pub use rounded::{read_rounded, write_rounded};
-pub use sketch::{Grid, complete, read_sketches, refine, write_details, write_refinements, write_sketches};
+pub use sketch::{
+    Grid, complete, read_sketch_tree, read_sketches, refine, write_details, write_refinements,
+    write_sketch_tree, write_sketches,
+};
 pub use sorted::{read_sorted, write_sorted};
+pub use tree::{Link, Tree};
+pub use uses::{read_uses, write_uses};

@@ -14,18 +14,18 @@ use kestrel_search::simd::{Floats, Ints, LANES, Lanes, Simd};
 pub const BAND: usize = 2 * LANES;
 /// The covariance is factored again after this many rows, and after every tile before the first such time.
 const REFIT_ROWS: usize = 64;
-/// The share of its weight that a row keeps at each refit. The estimate rests on about the last 200 rows.
-const MEMORY: f32 = 0.7;
+/// The share of its weight that a row keeps at each refit. The estimate rests on about the last 400 rows.
+const MEMORY: f32 = 0.85;
 /// A row counts for at most this many ordinary ones, so that an outlier cannot spoil the codes after it.
-const INFLUENCE_MAX: f32 = 4.0;
+const INFLUENCE_MAX: f32 = 3.0;
 /// Variances grow by the square of this over the rows seen, which weakens the correlations that few rows suggest.
 const PRIOR_ROWS: f32 = 6.0;
 /// Added to every variance: about that of rounding to an integer.
 const VARIANCE_FLOOR: f32 = 1.0 / 32.0;
 /// A row's scale starts at 1, with the weight of this many coordinates.
-const SCALE_PRIOR_AXES: f32 = 4.0;
+const SCALE_PRIOR_AXES: f32 = 6.0;
 /// The least weight of the latest coordinate in its row's scale.
-const SCALE_RATE_MIN: f32 = 0.1;
+const SCALE_RATE_MIN: f32 = 0.07;
 
 /// One row of a band's matrix.
 type Row = [Floats; 2];
@@ -35,6 +35,13 @@ type Row = [Floats; 2];
 pub struct Prediction {
     pub mean: Floats,
     pub variance: Floats,
+}
+
+/// Clamps values to the range within which [`Simd::round`] is defined.
+#[inline(always)]
+pub fn roundable<S: Simd>(simd: S, values: Floats) -> Floats {
+    const LIMIT: f32 = (1 << 22) as f32 - 1.0;
+    simd.min(simd.max(values, simd.splat(-LIMIT)), simd.splat(LIMIT))
 }
 
 /// The model of one band of axes.
@@ -72,6 +79,32 @@ impl Model {
         }
     }
 
+    /// A model of these rows of one band, which all count alike. Those that fill no tile are left out.
+    #[inline(always)]
+    pub fn fitted<S: Simd>(simd: S, width: usize, rows: &[i32]) -> Self {
+        let mut model = Self::new(1.0);
+        for tile in rows.chunks_exact(LANES * width) {
+            model.add_products(simd, width, tile, width);
+        }
+        if model.rows_seen > 0 {
+            model.refit(simd, width);
+        }
+        model
+    }
+
+    /// Replaces each axis of a tile by the errors of its predictions, in so many `steps` to a standard deviation. It learns nothing.
+    #[inline(always)]
+    pub fn whiten<S: Simd>(&mut self, simd: S, columns: &mut [Ints], steps: f32) {
+        let width = columns.len();
+        for (axis, column) in columns.iter_mut().enumerate() {
+            let error = simd.sub(simd.to_floats(*column), self.means[axis]);
+            self.observe(simd, width, axis, *column);
+            let scaled = simd.mul(error, simd.splat(steps / self.variances[axis].sqrt()));
+            *column = simd.round(roundable(simd, scaled));
+        }
+        self.means[..width].fill(Floats::default());
+    }
+
     /// The prediction for `axis`, once all the earlier axes of the tile have been observed.
     #[inline(always)]
     pub fn predict<S: Simd>(&self, simd: S, axis: usize) -> Prediction {
@@ -99,6 +132,17 @@ impl Model {
     /// the band's first axis on, each `stride` after the last.
     #[inline(always)]
     pub fn learn<S: Simd>(&mut self, simd: S, width: usize, rows: &[i32], stride: usize) {
+        self.add_products(simd, width, rows, stride);
+        if self.rows_seen < REFIT_ROWS || self.rows_seen.is_multiple_of(REFIT_ROWS) {
+            self.refit(simd, width);
+        }
+        self.means[..width].fill(Floats::default());
+        (self.scales, self.surprises) = (simd.splat(1.0), Floats::default());
+    }
+
+    /// Adds a tile to the covariance.
+    #[inline(always)]
+    fn add_products<S: Simd>(&mut self, simd: S, width: usize, rows: &[i32], stride: usize) {
         let limit = simd.splat(INFLUENCE_MAX * width as f32);
         let weights = simd.div(limit, simd.min(simd.max(self.surprises, limit), simd.splat(1e20)));
         let (mut plain, mut weighted) = ([Row::default(); LANES], [Row::default(); LANES]);
@@ -126,11 +170,6 @@ impl Model {
         }
         self.weight += LANES as f32;
         self.rows_seen += LANES;
-        if self.rows_seen < REFIT_ROWS || self.rows_seen.is_multiple_of(REFIT_ROWS) {
-            self.refit(simd, width);
-        }
-        self.means[..width].fill(Floats::default());
-        (self.scales, self.surprises) = (simd.splat(1.0), Floats::default());
     }
 
     /// Factors the covariance by Gaussian elimination, and then lets the past fade.

@@ -7,11 +7,9 @@ use kestrel_search::simd::{Floats, Ints, LANES, Simd, set_bits};
 
 use crate::ans::{BELL_CURVES, CERTAIN, ESCAPE, SymbolReader, SymbolWriter, VARIANCE_MIN};
 use crate::bits::{BitReader, BitWriter, LANE_BITS_MAX, bit_length};
-use crate::model::{BAND, Model, Prediction};
+use crate::model::{BAND, Model, Prediction, roundable};
 
 const LOW_BITS_MAX: i32 = LANE_BITS_MAX as i32;
-/// The range within which [`Simd::round`] is defined.
-const MEAN_MAX: f32 = (1 << 22) as f32 - 1.0;
 /// The width of the field that gives the bit length of a typical value of the first tile.
 const TYPICAL_BITS: u32 = 5;
 /// The order of the Exp-Golomb code for what follows an escape.
@@ -31,7 +29,7 @@ impl Split {
     /// `live` is all ones in the lanes that hold a row. The others cost no bits.
     #[inline(always)]
     fn new<S: Simd>(simd: S, Prediction { mean, variance }: Prediction, live: Ints) -> Self {
-        let mean = simd.min(simd.max(mean, simd.splat(-MEAN_MAX)), simd.splat(MEAN_MAX));
+        let mean = roundable(simd, mean);
         let centres = simd.round(mean);
         let ones = simd.splat_int(-1).as_floats();
         let flips = simd.if_above(mean, simd.to_floats(centres), ones, Floats::default()).as_ints();

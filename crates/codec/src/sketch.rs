@@ -10,6 +10,7 @@ use kestrel_search::simd::{Simd, widely};
 use crate::cells::{read_cells, write_cells};
 use crate::fields::{read_fields, write_fields};
 use crate::floats::{FRACTION_BITS, exponent_of, float, power_of_two, rank};
+use crate::tree::Tree;
 
 /// The bits that a refinement adds to each coordinate.
 const REFINEMENT_BITS: u32 = 3;
@@ -85,6 +86,20 @@ impl Grid {
         (cell as f32 + 0.5) * self.step()
     }
 
+    fn cells(self, values: &[f32]) -> Vec<i32> {
+        let mut cells = vec![0; values.len()];
+        widely(
+            #[inline(always)]
+            || cells.iter_mut().zip(values).for_each(|(cell, &x)| *cell = self.cell(x)),
+        );
+        cells
+    }
+
+    /// Replaces the bits of each cell's number by its centre.
+    fn place(self, cells: &mut [f32]) {
+        cells.iter_mut().for_each(|cell| *cell = self.centre(cell.to_bits() as i32));
+    }
+
     /// The first of the refined cells in the cell of `x`, and the bits that tell them apart.
     #[inline(always)]
     fn cells_beside(self, x: f32) -> (i32, u32) {
@@ -116,21 +131,31 @@ pub fn squared_error(vector: &[f32], centre: &[f32]) -> f64 {
     sums.iter().sum()
 }
 
-/// Encodes the cells of row-major vectors. The caller stores the grid and the count.
+/// Encodes the cells of row-major vectors, in their order. The caller stores the grid and the count.
 pub fn write_sketches(dim: usize, grid: Grid, vectors: &[f32]) -> Vec<u8> {
-    let mut cells = vec![0; vectors.len()];
-    widely(
-        #[inline(always)]
-        || cells.iter_mut().zip(vectors).for_each(|(cell, &x)| *cell = grid.cell(x)),
-    );
-    write_cells(dim, cells)
+    write_cells(dim, grid.cells(vectors))
 }
 
 /// Fills `centres`, whose length says how many sketches were written. `None` if the bytes run out.
 pub fn read_sketches(bytes: &[u8], dim: usize, grid: Grid, centres: &mut [f32]) -> Option<()> {
-    read_cells(bytes, dim, bytemuck::cast_slice_mut(centres))?;
-    centres.iter_mut().for_each(|centre| *centre = grid.centre(centre.to_bits() as i32));
-    Some(())
+    read_cells(bytes, dim, bytemuck::cast_slice_mut(centres)).map(|()| grid.place(centres))
+}
+
+/// Encodes the cells of vectors in an order of its own, in about a byte less each. [`Tree::suits`] must hold.
+/// Returns the bytes, the tree, which the caller stores too, and the vectors' numbers in its order.
+pub fn write_sketch_tree(dim: usize, grid: Grid, vectors: &[f32]) -> (Vec<u8>, Tree, Vec<u32>) {
+    Tree::write_cells(dim, grid.cells(vectors))
+}
+
+/// Fills `centres`, which has room for the tree's rows, in its order. `None` if the bytes run out.
+pub fn read_sketch_tree(
+    bytes: &[u8],
+    tree: &Tree,
+    dim: usize,
+    grid: Grid,
+    centres: &mut [f32],
+) -> Option<()> {
+    tree.read_cells(bytes, dim, bytemuck::cast_slice_mut(centres)).map(|()| grid.place(centres))
 }
 
 /// Encodes what takes each vector's sketch from its grid to [`Grid::refined`].

@@ -1,8 +1,8 @@
 //! The reply to whole points: ids and distances. Both its writing and its reading are here.
 
 use kestrel_codec::{
-    read_flags, read_ids, read_numbers, read_steps, read_wide_numbers, write_flags, write_ids, write_numbers,
-    write_steps, write_wide_numbers,
+    read_flags, read_ids, read_numbers, read_steps, read_uses, write_flags, write_ids, write_numbers,
+    write_steps, write_uses,
 };
 use kestrel_task::messages::{
     ANSWERS, Answers, COMPLETED, ExactDistances, Outgoing, RECEIVED_IDS, REVERSE_MATCHES, RemoteNeighbours,
@@ -14,8 +14,10 @@ use rustc_hash::FxHashMap;
 
 use super::candidates::{Block, Collector, Extent, Finding, Receiver};
 use super::crowds::{Crowds, ExactPair, Least, keep_nearest};
+use super::distances::{read_distances, write_distances};
 use super::tuning;
 use crate::radius::{FINAL, length};
+use crate::ragged::Ragged;
 use crate::region::Segment;
 
 /// Stands for any squared distance whose root is too large for a float32.
@@ -129,37 +131,32 @@ pub fn reply(
 ) -> (Option<(Answers, ExactDistances)>, Vec<RemoteNeighbours>) {
     let rows = lanes.last_mut().map_or(Vec::new(), |last| std::mem::take(&mut last.forward).into_rows());
     let total = rows.iter().map(|row| row.len()).sum();
-    let (mut references, mut steps, mut exact) =
-        (Vec::with_capacity(total), Vec::with_capacity(total), Vec::with_capacity(total));
-    let (mut counts, mut ids, mut id_lanes, mut places) =
-        (Vec::new(), Vec::new(), Vec::new(), FxHashMap::default());
-    for (point, nearest) in block.incoming.points.iter().zip(rows) {
-        counts.push(nearest.len() as u32);
-        let mut above = precision.bits(length(point.radius) * length(point.radius));
+    let (mut uses, mut told, mut exact) =
+        (Vec::with_capacity(total), Ragged::default(), Vec::with_capacity(total));
+    let (mut ids, mut id_lanes, mut places) = (Vec::new(), Vec::new(), FxHashMap::default());
+    told.reserve(rows.len(), total);
+    for nearest in rows {
+        told.push(nearest.iter().map(|&(squared, ..)| precision.bits(f64::from_bits(squared))));
         for &(squared, id, lane) in nearest.iter().rev() {
-            let (used, squared) = (ids.len() as u64, f64::from_bits(squared));
-            let (place, bits) = (*places.entry(id).or_insert(used), precision.bits(squared));
-            if place == used {
+            uses.push(*places.entry(id).or_insert_with(|| {
                 ids.push(id);
                 id_lanes.push(lane);
-            }
-            references.push(used - place);
-            steps.push(std::mem::replace(&mut above, bits) - bits);
-            exact.push(squared);
+                ids.len() as u32 - 1
+            }));
+            exact.push(f64::from_bits(squared));
         }
     }
     let known = FxHashMap::from_iter(known.iter().zip(0u32..));
     let known = Vec::from_iter(ids.iter().map(|id| known.get(id).copied()));
     let new = Vec::from_iter(ids.iter().zip(&known).filter(|(_, place)| place.is_none()).map(|(&id, _)| id));
+    let radii = block.incoming.points.iter().map(|point| point.radius);
     let answers = (!ids.is_empty()).then(|| Answers {
-        counts: write_numbers(&counts),
+        distances: write_distances(precision, radii, &block.incoming.expected, &told),
+        uses: write_uses(&uses),
         are_new: write_flags(&Vec::from_iter(known.iter().map(Option::is_none))),
         known: write_steps(known.iter().flatten().copied()),
         ids: write_ids(&new),
         lanes: write_numbers(&id_lanes),
-        are_first_uses: write_flags(&Vec::from_iter(references.iter().map(|&back| back == 0))),
-        references: write_wide_numbers(&Vec::from_iter(references.into_iter().filter(|&back| back > 0))),
-        steps: write_wide_numbers(&steps),
     });
     let reverse = lanes.into_iter().map(|ranked| name_copies(block, ranked.reverse)).collect();
     (answers.map(|answers| (answers, ExactDistances(exact))), reverse)
@@ -204,24 +201,17 @@ fn read_answers(
     answers: Answers,
 ) -> Option<RemoteNeighbours> {
     let precision = Precision::of(segment);
-    let counts = read_numbers(&answers.counts, sent.positions.len())?;
-    let total = counts.iter().map(|&count| count as usize).sum();
-    let are_first_uses = read_flags(&answers.are_first_uses, total);
-    let reuses = are_first_uses.iter().filter(|&&is_first| !is_first).count();
-    let mut references = read_wide_numbers(&answers.references, reuses)?.into_iter();
-    let mut told = are_first_uses.into_iter().zip(read_wide_numbers(&answers.steps, total)?);
-    let (mut pairs, mut squared, mut used) = (Vec::with_capacity(total), Vec::with_capacity(total), 0u64);
-    for ((&position, &radius), count) in sent.positions.iter().zip(&sent.radii).zip(counts) {
-        let mut bits = precision.bits(length(radius) * length(radius));
-        for (rank, (is_first_use, step)) in (0..count).rev().zip(&mut told) {
-            let reference = if is_first_use { 0 } else { references.next()? };
-            bits = bits.checked_sub(step)?;
-            pairs.push([position, used.checked_sub(reference)? as u32]);
-            squared.push(precision.squared(bits, rank));
-            used += u64::from(is_first_use);
+    let (radii, k) = (sent.radii.iter().copied(), segment.context.spec.list_length());
+    let told = read_distances(&answers.distances, precision, radii, &sent.expected, k)?;
+    let uses = read_uses(&answers.uses, (0..sent.radii.len()).map(|at| told.row(at).len()).sum())?;
+    let (mut pairs, mut squared) = (Vec::with_capacity(uses.len()), Vec::with_capacity(uses.len()));
+    for (at, &position) in sent.positions.iter().enumerate() {
+        for (rank, &bits) in told.row(at).iter().enumerate().rev() {
+            pairs.push([position, uses[squared.len()]]);
+            squared.push(precision.squared(bits, rank as u32));
         }
     }
-    let are_new = read_flags(&answers.are_new, used as usize);
+    let are_new = read_flags(&answers.are_new, uses.iter().max().map_or(0, |&last| last as usize + 1));
     let count = are_new.iter().filter(|&&is_new| is_new).count();
     let (mut new, mut places) =
         (read_ids(&answers.ids, count)?.into_iter(), read_steps(&answers.known, are_new.len() - count)?);

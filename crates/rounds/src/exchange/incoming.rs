@@ -7,7 +7,7 @@ use kestrel_codec::{
     write_numbers, write_sketches,
 };
 use kestrel_search::{Index, Points};
-use kestrel_task::messages::{CandidateLists, Identities, RemotePoint, RemotePoints};
+use kestrel_task::messages::{CandidateLists, ExpectedDistances, Identities, RemotePoint, RemotePoints};
 
 use crate::ragged::Ragged;
 
@@ -22,6 +22,8 @@ pub struct Incoming {
     pub lanes: Vec<Shortlists>,
     /// Once they are whole, the ids of each one that is wanted.
     pub ids: Ragged<u64>,
+    /// Once they have been completed, what their sender expects of the answers.
+    pub expected: ExpectedDistances,
 }
 
 /// The positions of each remote point's candidates in one segment.
@@ -112,7 +114,7 @@ impl Incoming {
         let mut coords = Vec::with_capacity(chosen().count() * dim);
         chosen().for_each(|at| coords.extend_from_slice(&self.coords[at * dim..][..dim]));
         let points = chosen().map(|at| self.points[at]).collect();
-        Self { coords, points, lanes: self.lanes.iter().map(select).collect(), ids: Ragged::default() }
+        Self { coords, points, lanes: self.lanes.iter().map(select).collect(), ..Self::default() }
     }
 
     /// Each run of points on one grid, with their vectors.

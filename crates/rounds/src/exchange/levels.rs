@@ -3,7 +3,10 @@
 //! A point at distance `d` from a sketch with error `e` is between `d − e` and `d + e` from the sketched point itself.
 //! Its level is the upper end, rounded up.
 
+use kestrel_codec::Grid;
 use kestrel_search::ROUND_UP;
+
+use crate::radius::length;
 
 /// Levels in one radius. A level is then about as fine as the error of a refined sketch. Twice as many sent more bytes.
 const LEVELS: f64 = 128.0;
@@ -34,6 +37,11 @@ impl Levels {
             .then(|| Self { top: levels.of((radius + error) * SLACK), ..levels })
     }
 
+    /// Those of a query with this code of a radius, whose sketch has an error of so many `units` of its grid.
+    pub fn of_sketch(radius: u32, grid: Option<i8>, units: u32, dim: usize) -> Option<Self> {
+        Self::new(length(radius), grid.map_or(0.0, |exponent| Grid { exponent }.error(units, dim)))
+    }
+
     /// The level of a point at this distance from the sketch.
     pub fn of(self, distance: f64) -> u32 {
         ((distance + self.error) * SLACK / self.unit) as u32 + 1
@@ -42,6 +50,11 @@ impl Levels {
     /// No point of this level is farther from the query than this.
     pub fn at_most(self, level: u32) -> f64 {
         f64::from(level) * self.unit
+    }
+
+    /// The likeliest distance of a point of this level.
+    pub fn middle(self, level: u32) -> f32 {
+        ((f64::from(level) - 0.5) * self.unit - self.error).max(0.0) as f32
     }
 
     /// Whether a point of this level may be within `radius` of the query.

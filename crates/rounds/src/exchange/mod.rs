@@ -24,10 +24,11 @@
 //! |---|---|
 //! | `rule` | Which points cross a border, and the proof that this is enough. |
 //! | `profile`, `balance` | The choice of rules: by two regions alone, or by `price` and `balance` where regions have parts or segments. |
-//! | `support` | The stages `sketch` and `send`. |
-//! | `send`, `levels` | `refine`, `shrink` and `complete`; the rough distances. |
+//! | `support`, `balls` | The stages `sketch` and `send`; the code of their points' radii and errors. |
+//! | `send`, `levels`, `estimates` | `refine`, `shrink` and `complete`; the rough distances, and their code. |
 //! | `matching` | `match`, and the scouts that can search for it. |
 //! | `receive`, `candidates`, `incoming`, `answers` | `measure`, `answer` and `join`; the search, the state and the reply of every pass. |
+//! | `distances` | The code of the exact distances. |
 //! | `crowds` | What a receiver keeps of a point's pairs, when they are very many. |
 //! | `ties` | `merge` and `resolve`. |
 //!
@@ -42,8 +43,11 @@
 
 mod answers;
 mod balance;
+mod balls;
 mod candidates;
 mod crowds;
+mod distances;
+mod estimates;
 mod incoming;
 mod levels;
 mod matching;

@@ -3,7 +3,7 @@
 use std::cmp::Reverse;
 use std::sync::Mutex;
 
-use kestrel_codec::{Grid, complete, read_flags, read_numbers, refine, write_flags, write_numbers};
+use kestrel_codec::{Grid, complete, read_flags, read_numbers, refine, write_flags};
 use kestrel_task::messages::{
     ANSWERS, DETAILS, Details, ESTIMATES, Estimates, Ids, MATCHED, MEASURED, OWN_RULES, RECEIVED_IDS,
     REFINEMENTS, REVERSE_BOUNDS, REVERSE_MATCHES, Refinements, ReverseBounds, Rules, SENT_IDS, SUPPORT,
@@ -17,6 +17,7 @@ use serde::de::DeserializeOwned;
 use super::answers::{Precision, Ranked, reply};
 use super::candidates::{Block, Collector, Finding, Pass, Receiver};
 use super::crowds::{Crowds, Least, RoughPair, keep_roughly_nearest};
+use super::estimates::{expect, read_drops, write_drops};
 use super::incoming::{Incoming, Shortlists};
 use super::levels::{Levels, distance_bounds};
 use super::rule::Rule;
@@ -39,7 +40,8 @@ pub fn measure(context: Context) -> Result<TaskOutput> {
     let close = |block: Block, lanes: Vec<Measured>| {
         let sender = block.sender;
         let (estimates, kept, reverse) = estimate(context, block, lanes)?;
-        Some(((sender, estimates), (sender, kept.store(dim)), reverse))
+        let kept = (kept.store(dim), estimates.levels.clone());
+        Some(((sender, estimates), (sender, kept), reverse))
     };
     let mut messages = REFINEMENTS.read(files, context.index)?;
     messages.sort_by_key(|(_, message)| Reverse(message.bits.len()));
@@ -56,9 +58,9 @@ pub fn answer(context: Context) -> Result<TaskOutput> {
     let (files, dim) = (context.files, context.spec.dim);
     let open = |sender, _, message: &Details| {
         let stored = MEASURED.read_one(files, sender)?;
-        let measured = stored.and_then(|stored| Incoming::load(dim, vec![stored]));
-        let measured = measured.ok_or_else(|| MEASURED.malformed())?;
-        apply_details(dim, &measured, message).ok_or_else(|| DETAILS.malformed())
+        let measured = stored.and_then(|(stored, levels)| Some((Incoming::load(dim, vec![stored])?, levels)));
+        let (measured, levels) = measured.ok_or_else(|| MEASURED.malformed())?;
+        apply_details(context, &measured, &levels, message).ok_or_else(|| DETAILS.malformed())
     };
     let mut messages = DETAILS.read(files, context.index)?;
     messages.sort_by_key(|(_, message)| Reverse(message.bits.len()));
@@ -278,17 +280,15 @@ fn estimate(
     let incoming = Incoming { lanes: shortlists, ..incoming };
     let flags = Some(incoming.survivors()).filter(|flags| flags.contains(&true))?;
 
-    let (mut places, mut counts, mut steps) = (vec![0; flags.len()], Vec::new(), Vec::new());
-    for (at, point) in incoming.points.iter().enumerate().filter(|&(at, _)| flags[at]) {
-        let start = steps.len();
-        steps.extend(levels[at].iter().rev());
-        let error = point.grid.map_or(0.0, |exponent| Grid { exponent }.error(point.error, dim));
-        let top = Levels::new(length(point.radius), error).map_or(0, |levels| levels.top);
-        steps[start..].iter_mut().fold(top, |above, level| std::mem::replace(level, above - *level));
-        places[at] = counts.len() as u32;
-        counts.push((steps.len() - start) as u32);
-    }
-    let mut are_wanted = vec![false; counts.len()];
+    let mut places = vec![0; flags.len()];
+    let levels = write_drops((0..flags.len()).filter(|&at| flags[at]).zip(0..).map(|(at, place)| {
+        let point = incoming.points[at];
+        let top =
+            Levels::of_sketch(point.radius, point.grid, point.error, dim).map_or(0, |levels| levels.top);
+        places[at] = place;
+        levels[at].iter().rev().map(move |level| top - level)
+    }));
+    let mut are_wanted = vec![false; flags.iter().filter(|&&flag| flag).count()];
     lanes
         .iter()
         .flat_map(|lane| &lane.unjudged)
@@ -296,8 +296,7 @@ fn estimate(
     let estimates = Estimates {
         survivors: write_flags(&flags),
         are_judged: write_flags(&Vec::from_iter(are_wanted.iter().map(|is_wanted| !is_wanted))),
-        counts: write_numbers(&counts),
-        steps: write_numbers(&steps),
+        levels,
     };
     let renumber = |Measured { mut reverse, .. }| {
         reverse.pairs.iter_mut().for_each(|pair| pair[1] = places[pair[1] as usize]);
@@ -324,15 +323,26 @@ fn apply_refinements(dim: usize, incoming: &mut Incoming, message: &Refinements)
     Some(())
 }
 
-/// The points that were completed, whole and with their shrunken radii.
-fn apply_details(dim: usize, measured: &Incoming, message: &Details) -> Option<Incoming> {
-    let mut whole = measured.select(dim, &read_flags(&message.are_completed, measured.points.len()));
+/// The points that were completed, whole and with their shrunken radii. `levels` are those that `measure` told.
+fn apply_details(
+    context: Context,
+    measured: &Incoming,
+    levels: &[u8],
+    message: &Details,
+) -> Option<Incoming> {
+    let (dim, flags) = (context.spec.dim, read_flags(&message.are_completed, measured.points.len()));
+    let mut whole = measured.select(dim, &flags);
     complete(&message.bits, sketches(dim, &mut whole))?;
     let shrinkage = read_numbers(&message.shrinkage, whole.points.len())?;
     let are_wanted = read_flags(&message.are_wanted, whole.points.len());
     for ((point, shrinkage), is_wanted) in whole.points.iter_mut().zip(shrinkage).zip(are_wanted) {
         (point.grid, point.radius, point.is_wanted) = (None, point.radius.checked_sub(shrinkage)?, is_wanted);
     }
+    let drops = read_drops(levels, flags.len(), context.spec.list_length())?;
+    whole.expected = expect((0..flags.len()).filter(|&at| flags[at]).zip(&whole.points).map(|(at, now)| {
+        let before = measured.points[at];
+        (Levels::of_sketch(before.radius, before.grid, before.error, dim), drops.row(at), now.radius)
+    }));
     whole.identify(&message.identities).map(|()| whole)
 }
 

@@ -1,8 +1,7 @@
 //! The sender's side of the passes after the first, and the shrinking of radii between them.
 
 use kestrel_codec::{
-    Grid, read_flags, read_numbers, read_sorted, write_details, write_flags, write_numbers,
-    write_refinements, write_sorted,
+    Grid, read_flags, read_sorted, write_details, write_flags, write_numbers, write_refinements, write_sorted,
 };
 use kestrel_search::{Index, Points};
 use kestrel_task::messages::{
@@ -13,6 +12,7 @@ use kestrel_task::messages::{
 use kestrel_task::{Result, TaskOutput};
 use rayon::prelude::*;
 
+use super::estimates::{expect, read_drops};
 use super::incoming::write_identities;
 use super::levels::Levels;
 use crate::Context;
@@ -54,8 +54,10 @@ pub fn shrink(context: Context) -> Result<TaskOutput> {
     let index = segment.unsearched_index()?;
     let read = |(receiver, estimates): (u32, Estimates)| {
         let sent = REFINED.read_one(files, receiver)?;
-        sent.and_then(|sent| Heard::read(receiver, index.points(), &sent, estimates))
-            .ok_or_else(|| ESTIMATES.malformed())
+        sent.and_then(|sent| {
+            Heard::read(receiver, index.points(), context.spec.list_length(), &sent, estimates)
+        })
+        .ok_or_else(|| ESTIMATES.malformed())
     };
     let heard: Vec<Heard> =
         ESTIMATES.read(files, context.index)?.into_par_iter().map(read).collect::<Result<_>>()?;
@@ -99,8 +101,12 @@ pub fn complete(context: Context) -> Result<TaskOutput> {
         flags.iter_mut().zip(&are_wanted).for_each(|(flag, is_wanted)| *flag |= is_wanted);
         let chosen = || (0..count).filter(|&at| flags[at]);
         let wanted = chosen().filter(|&at| are_wanted[at]).map(|at| shrunk.sent.positions[at]);
-        let sent =
-            Outgoing { radii: chosen().map(|at| shrunk.radii[at]).collect(), ..select(&shrunk.sent, &flags) };
+        let (sent, radii) =
+            (select(&shrunk.sent, &flags), Vec::from_iter(chosen().map(|at| shrunk.radii[at])));
+        let drops = read_drops(&shrunk.levels, count, k).ok_or_else(|| SHRUNK.malformed())?;
+        let told = levels(points, &sent).zip(chosen());
+        let expected = expect(told.map(|(levels, at)| (levels, drops.row(at), shrunk.radii[at])));
+        let sent = Outgoing { radii, expected, ..sent };
         let (identities, ids) = write_identities(points, k, wanted);
         let details = Details {
             are_completed: write_flags(&flags),
@@ -127,7 +133,7 @@ struct Heard {
     receiver: u32,
     /// The points that still have candidates there.
     sent: Outgoing,
-    are_judged: Vec<u8>,
+    estimates: Estimates,
     /// For each that has any, its levels and the lowest of them.
     nearest: Vec<Option<(Levels, u32)>>,
     /// A position, and the bits of a float32 distance that some point of that region is within. Each stands for a different pair.
@@ -135,23 +141,20 @@ struct Heard {
 }
 
 impl Heard {
-    fn read(receiver: u32, points: &Points, sent: &Outgoing, estimates: Estimates) -> Option<Self> {
+    fn read(receiver: u32, points: &Points, k: usize, sent: &Outgoing, estimates: Estimates) -> Option<Self> {
         let sent = select(sent, &read_flags(&estimates.survivors, sent.positions.len()));
-        let counts = read_numbers(&estimates.counts, sent.positions.len())?;
-        let mut steps =
-            read_numbers(&estimates.steps, counts.iter().map(|&count| count as usize).sum())?.into_iter();
-        let (mut nearest, mut distances) = (vec![None; counts.len()], Vec::with_capacity(steps.len()));
-        for (at, units) in errors(points, &sent).into_iter().enumerate().filter(|&(at, _)| counts[at] > 0) {
-            let error = sent.grids[at].map_or(0.0, |exponent| Grid { exponent }.error(units, points.dim));
-            let levels = Levels::new(length(sent.radii[at]), error)?;
-            let mut level = levels.top;
-            for step in steps.by_ref().take(counts[at] as usize) {
-                level = level.checked_sub(step)?;
+        let drops = read_drops(&estimates.levels, sent.positions.len(), k)?;
+        let total = (0..sent.positions.len()).map(|at| drops.row(at).len()).sum();
+        let (mut nearest, mut distances) = (vec![None; sent.positions.len()], Vec::with_capacity(total));
+        for (at, levels) in levels(points, &sent).enumerate().filter(|&(at, _)| !drops.row(at).is_empty()) {
+            let (levels, mut level) = (levels?, 0);
+            for &drop in drops.row(at) {
+                level = levels.top.checked_sub(drop)?;
                 distances.push([sent.positions[at], (levels.at_most(level) as f32).next_up().to_bits()]);
             }
             nearest[at] = Some((levels, level));
         }
-        Some(Self { receiver, sent, are_judged: estimates.are_judged, nearest, distances })
+        Some(Self { receiver, sent, estimates, nearest, distances })
     }
 
     /// Which of the points may still have a neighbour there, given every position's shrunken radius.
@@ -162,7 +165,8 @@ impl Heard {
             nearest.is_some_and(|(levels, level)| levels.may_be_within(level, length(radius)))
         };
         let are_in_reach = write_flags(&Vec::from_iter(self.nearest.iter().zip(&radii).map(is_in_reach)));
-        (self.receiver, Shrunk { sent: self.sent, radii, are_in_reach, are_judged: self.are_judged })
+        let Estimates { are_judged, levels, .. } = self.estimates;
+        (self.receiver, Shrunk { sent: self.sent, radii, are_in_reach, levels, are_judged })
     }
 }
 
@@ -224,6 +228,12 @@ fn append(out: &mut Outgoing, sent: &Outgoing, flags: &[bool]) {
 fn sketches<'a>(points: &'a Points, sent: &'a Outgoing) -> impl Iterator<Item = (&'a [f32], Grid)> {
     let sent = sent.positions.iter().zip(&sent.grids);
     sent.filter_map(|(&position, &grid)| Some((points.vector(position as usize), Grid { exponent: grid? })))
+}
+
+/// The levels in which each refined point's rough distances are told.
+fn levels(points: &Points, sent: &Outgoing) -> impl Iterator<Item = Option<Levels>> {
+    let units = errors(points, sent).into_iter().enumerate();
+    units.map(|(at, units)| Levels::of_sketch(sent.radii[at], sent.grids[at], units, points.dim))
 }
 
 /// Each point's error in the units of its grid, or zero if it is whole.

@@ -2,7 +2,7 @@
 
 use std::hash::Hasher;
 
-use kestrel_codec::{Grid, read_flags, read_numbers, write_flags, write_numbers, write_sorted};
+use kestrel_codec::{Grid, Tree, read_flags, read_sketch_tree, write_flags, write_sketch_tree, write_sorted};
 use kestrel_partition::{Plan, Strips, Walk};
 use kestrel_search::Points;
 use kestrel_task::messages::{
@@ -13,6 +13,7 @@ use kestrel_task::{Exchange, Result, TaskOutput};
 use rayon::prelude::*;
 use rustc_hash::FxHasher;
 
+use super::balls::{read_balls, write_balls};
 use super::incoming::{Incoming, read_vectors, write_identities, write_vectors};
 use super::profile::agree;
 use super::rule::Rule;
@@ -149,36 +150,43 @@ fn write_support(
     (Support { runs, identities: write_identities(points, context.spec.list_length(), wanted).0 }, sent)
 }
 
-/// The same without ids.
+/// The same without ids. The points may travel in any order, since every later message follows the one that is recorded here.
 pub fn write_runs(points: &Points, crossings: &[Crossing]) -> (Vec<SupportRun>, Outgoing) {
     let (dim, mut crossings, mut sent) = (points.dim, crossings.to_vec(), Outgoing::default());
     crossings.sort_by_key(|crossing| crossing.grid);
     let mut write_run = |run: &mut [Crossing]| {
         let positions = Vec::from_iter(run.iter().map(|crossing| crossing.position));
-        let (grid, mut known, mut errors) = (run[0].grid, pick(&points.coords, dim, &positions), Vec::new());
+        let (grid, mut known, mut errors) =
+            (run[0].grid, pick(&points.coords, dim, &positions), vec![0; run.len()]);
+        let mut tree = None;
         if let Some(grid) = grid {
             let mut vector = vec![0.0; dim];
-            for known in known.chunks_exact_mut(dim) {
+            for (known, error) in known.chunks_exact_mut(dim).zip(&mut errors) {
                 vector.copy_from_slice(known);
-                errors.push(grid.round(&vector, known));
+                *error = grid.round(&vector, known);
             }
+            let mut reorder = |order: &[u32]| {
+                run.copy_from_slice(&pick(run, 1, order));
+                errors = pick(&errors, 1, order);
+            };
             if let Some(order) = order_with_equals_together(dim, &known) {
-                run.copy_from_slice(&pick(run, 1, &order));
-                (known, errors) = (pick(&known, dim, &order), pick(&errors, 1, &order));
+                reorder(&order);
+                known = pick(&known, dim, &order);
             }
+            tree = Tree::suits(dim, positions.len()).then(|| write_sketch_tree(dim, grid, &known));
+            tree.iter().for_each(|(_, _, order)| reorder(order));
         }
+        let grid = grid.map(|grid| grid.exponent);
         for crossing in &*run {
             sent.positions.push(crossing.position);
-            sent.grids.push(grid.map(|grid| grid.exponent));
+            sent.grids.push(grid);
             sent.radii.push(crossing.radius);
         }
-        encode_run(
-            dim,
-            grid.map(|grid| grid.exponent),
-            &known,
-            &errors,
-            run.iter().map(|crossing| crossing.radius),
-        )
+        let balls = Vec::from_iter(run.iter().map(|crossing| crossing.radius).zip(errors));
+        match tree {
+            Some((vectors, tree, _)) => encode_run(grid, vectors, Some(&tree), &balls),
+            None => encode_run(grid, write_vectors(dim, grid, &known), None, &balls),
+        }
     };
     let runs = crossings.chunk_by_mut(|a, b| a.grid == b.grid).map(&mut write_run).collect();
     (runs, sent)
@@ -222,28 +230,23 @@ fn pick<T: Copy>(values: &[T], width: usize, order: &[u32]) -> Vec<T> {
     picked
 }
 
-fn encode_run(
-    dim: usize,
-    grid: Option<i8>,
-    known: &[f32],
-    errors: &[u32],
-    radii: impl Iterator<Item = u32> + Clone,
-) -> SupportRun {
+/// Each of the `balls` is the code of a point's radius, and its error.
+fn encode_run(grid: Option<i8>, vectors: Vec<u8>, tree: Option<&Tree>, balls: &[(u32, u32)]) -> SupportRun {
     SupportRun {
-        count: known.len() / dim,
+        count: balls.len(),
         grid,
-        vectors: write_vectors(dim, grid, known),
-        errors: write_numbers(errors),
-        are_queries: write_flags(&Vec::from_iter(radii.clone().map(|radius| radius != FINAL))),
-        radii: write_numbers(&Vec::from_iter(radii.filter(|&radius| radius != FINAL))),
+        tree: tree.map(Tree::write),
+        vectors,
+        are_queries: write_flags(&Vec::from_iter(balls.iter().map(|&(radius, _)| radius != FINAL))),
+        balls: write_balls(tree, balls),
     }
 }
 
-/// Encodes some of the points that [`read_support`] gave, so that it gives just those.
+/// Encodes some of the points that [`read_support`] gave, so that it gives just those, in the same order.
 pub fn rewrite_support(dim: usize, incoming: &Incoming) -> Vec<SupportRun> {
     let encode = |(run, known): (&[RemotePoint], _)| {
-        let errors = Vec::from_iter(run.iter().map(|point| point.error));
-        encode_run(dim, run[0].grid, known, &errors, run.iter().map(|point| point.radius))
+        let balls = Vec::from_iter(run.iter().map(|point| (point.radius, point.error)));
+        encode_run(run[0].grid, write_vectors(dim, run[0].grid, known), None, &balls)
     };
     incoming.runs(dim).map(encode).collect()
 }
@@ -254,11 +257,13 @@ pub fn read_support(dim: usize, runs: &[SupportRun], rule: Rule) -> Option<Incom
     let (mut coords, mut points) = (vec![0.0; count * dim], Vec::with_capacity(count));
     for run in runs {
         let known = &mut coords[points.len() * dim..][..run.count * dim];
-        read_vectors(&run.vectors, dim, run.grid, known)?;
-        let are_queries = read_flags(&run.are_queries, run.count);
-        let mut radii = read_numbers(&run.radii, are_queries.iter().filter(|&&is| is).count())?.into_iter();
-        for (error, is_query) in read_numbers(&run.errors, run.count)?.into_iter().zip(are_queries) {
-            let radius = if is_query { radii.next()? } else { FINAL };
+        let tree = run.tree.as_ref().map_or(Some(None), |shape| Tree::read(shape, run.count).map(Some))?;
+        match &tree {
+            Some(tree) => read_sketch_tree(&run.vectors, tree, dim, Grid { exponent: run.grid? }, known)?,
+            None => read_vectors(&run.vectors, dim, run.grid, known)?,
+        }
+        for (radius, error) in read_balls(&run.balls, tree.as_ref(), &read_flags(&run.are_queries, run.count))
+        {
             let (is_long, is_wanted) = (rule.is_long(radius), rule.has_support());
             points.push(RemotePoint { grid: run.grid, error, radius, is_long, is_wanted });
         }

@@ -111,18 +111,17 @@ pub struct SupportRun {
     pub count: usize,
     /// The exponent of their grid, or `None` if they are whole.
     pub grid: Option<i8>,
+    /// The shape of the spanning tree that their sketches are coded along, if they are.
+    pub tree: Option<Vec<u8>>,
     /// Their sketches, or their packed vectors.
     #[serde(with = "raw")]
     pub vectors: Vec<u8>,
-    /// Numbers: each sketch's error.
-    #[serde(with = "raw")]
-    pub errors: Vec<u8>,
     /// Flags: whether each point is a query too, or only a possible neighbour of the receiver's points.
     #[serde(with = "raw")]
     pub are_queries: Vec<u8>,
-    /// Numbers: the code of each query's radius.
+    /// An adaptive code: each sketch's error, and the code of each query's radius.
     #[serde(with = "raw")]
-    pub radii: Vec<u8>,
+    pub balls: Vec<u8>,
 }
 
 /// From `sketch` or `send` to those of the region's own tasks that receive points. The [`lane_key`](super::lane_key)s number the regions across its borders.
@@ -150,6 +149,18 @@ pub struct Outgoing {
     pub grids: Vec<Option<i8>>,
     /// The codes of their radii, as the receiver knows them.
     pub radii: Vec<u32>,
+    /// What their answers should be, once they have been completed.
+    pub expected: ExpectedDistances,
+}
+
+/// A guess at the distances in some [`Answers`], which both ends make from the [`Estimates`]. It is empty in a direct exchange.
+#[derive(Default, Serialize, Deserialize)]
+pub struct ExpectedDistances {
+    /// How many each point may have.
+    pub counts: Vec<u32>,
+    /// Those of each point in turn, nearest first.
+    #[serde(with = "raw")]
+    pub distances: Vec<f32>,
 }
 
 /// From `match` back to `refine`, keyed by the segment that sent the sketches. It is stored on two hosts, so that
@@ -162,8 +173,8 @@ pub struct Survivors(#[serde(with = "raw")] pub Vec<u8>);
 
 /// What `match` found, for the region's `measure`, keyed by sender.
 pub const MATCHED: Channel<RemotePoints> = Channel::new(Kind::Matched);
-/// What `measure` left, for the region's `answer`, keyed by sender.
-pub const MEASURED: Channel<RemotePoints> = Channel::new(Kind::Measured);
+/// What `measure` left, with the [`Estimates::levels`] that it told, for the region's `answer`, keyed by sender.
+pub const MEASURED: Channel<(RemotePoints, Vec<u8>)> = Channel::new(Kind::Measured);
 
 /// Another region's points as their receiver knows them so far, with the local points that they may pair with.
 #[derive(Serialize, Deserialize)]
@@ -229,12 +240,9 @@ pub struct Estimates {
     /// Flags: whether its distances tell its sender if it matters. One for which they do not must come whole, with its ids.
     #[serde(with = "raw")]
     pub are_judged: Vec<u8>,
-    /// Numbers: how many distances follow for it.
+    /// An adaptive code: how many distances it has, and those in levels, farthest first.
     #[serde(with = "raw")]
-    pub counts: Vec<u8>,
-    /// Numbers: those distances in levels, farthest first, each as a step down from the one before.
-    #[serde(with = "raw")]
-    pub steps: Vec<u8>,
+    pub levels: Vec<u8>,
 }
 
 /// From `measure` to the `shrink` of each segment of its own region. The [`lane_key`](super::lane_key)s number the blocks.
@@ -274,6 +282,9 @@ pub struct Shrunk {
     /// Flags: whether it may still have a neighbour there.
     #[serde(with = "raw")]
     pub are_in_reach: Vec<u8>,
+    /// See [`Estimates::levels`].
+    #[serde(with = "raw")]
+    pub levels: Vec<u8>,
     /// See [`Estimates::are_judged`].
     #[serde(with = "raw")]
     pub are_judged: Vec<u8>,
@@ -316,9 +327,13 @@ pub const ANSWERS: Channel<Answers> = Channel::new(Kind::Answers);
 /// The neighbours that whole queries found.
 #[derive(Serialize, Deserialize)]
 pub struct Answers {
-    /// Numbers: how many each point found.
+    /// An adaptive code: how many each point found, and their distances, farthest first.
+    /// `join` tells the bits of their exact squares, and `answer` only those of the float32 that the output needs.
     #[serde(with = "raw")]
-    pub counts: Vec<u8>,
+    pub distances: Vec<u8>,
+    /// For each neighbour, which of the distinct ones it is, from `kestrel_codec::write_uses`.
+    #[serde(with = "raw")]
+    pub uses: Vec<u8>,
     /// Flags: for each distinct neighbour in the order of first use, whether its id is new to the reader.
     #[serde(with = "raw")]
     pub are_new: Vec<u8>,
@@ -331,16 +346,6 @@ pub struct Answers {
     /// Numbers: the lane of each id's segment.
     #[serde(with = "raw")]
     pub lanes: Vec<u8>,
-    /// Flags: for each neighbour, whether it is the next unused id.
-    #[serde(with = "raw")]
-    pub are_first_uses: Vec<u8>,
-    /// Wide numbers: for each of the others, how far back among the used ids it is.
-    #[serde(with = "raw")]
-    pub references: Vec<u8>,
-    /// Wide numbers: the distances, farthest first, each as a step down from the one before or from the radius.
-    /// `join` tells the bits of their exact squares, and `answer` only those of the float32 that the output needs.
-    #[serde(with = "raw")]
-    pub steps: Vec<u8>,
 }
 
 /// The exact squares of the distances that `answer` told, for the region's `resolve`, keyed by their receiver.
