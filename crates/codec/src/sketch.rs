@@ -47,20 +47,26 @@ impl Grid {
         Self { exponent: self.exponent.saturating_sub(REFINEMENT_BITS as i8) }
     }
 
-    /// Writes the vector that this one's sketch stands for. Returns the distance between the two, in whole units
-    /// rounded up. It is measured, not assumed.
-    pub fn round(self, vector: &[f32], centre: &mut [f32]) -> u32 {
+    /// Writes the vector that this one's sketch stands for. Returns the distance between the two, or a little more.
+    /// It is measured, not assumed.
+    pub fn round(self, vector: &[f32], centre: &mut [f32]) -> f64 {
         let dim = vector.len();
         compiled_for!(simd, dim => {
             let (vector, centre) = (&vector[..dim], &mut centre[..dim]);
             for (centre, &x) in centre.iter_mut().zip(vector) {
                 *centre = self.centre(self.cell(x));
             }
-            (squared_error(vector, centre).sqrt() * ROUND_UP / self.error(1, dim)) as u32 + 1
+            squared_error(vector, centre).sqrt() * ROUND_UP
         })
     }
 
-    /// The distance that so many units from [`Grid::round`] stand for.
+    /// An error in whole units, rounded up.
+    #[inline]
+    pub fn units(self, error: f64, dim: usize) -> u32 {
+        (error / self.error(1, dim)) as u32 + 1
+    }
+
+    /// The distance that so many [`Grid::units`] stand for.
     #[inline]
     pub fn error(self, units: u32, dim: usize) -> f64 {
         f64::from(units) * ERROR_UNIT * f64::from(self.step()) * (dim as f64).sqrt()

@@ -23,6 +23,7 @@
 //! | File | Holds |
 //! |---|---|
 //! | `rule` | Which points cross a border, and the proof that this is enough. |
+//! | `cone` | How much of a first sketch's error counts, with its proof. |
 //! | `profile`, `balance` | The choice of rules: by two regions alone, or by `price` and `balance` where regions have parts or segments. |
 //! | `support`, `balls` | The stages `sketch` and `send`; the code of their points' radii and errors. |
 //! | `send`, `levels`, `estimates` | `refine`, `shrink` and `complete`; the rough distances, and their code. |
@@ -38,13 +39,14 @@
 //!
 //! Why the answer is exact: a radius is never less than the k-th distance among some real points, so every true
 //! neighbour lies within it. [`rule`] proves that each such pair is the business of exactly one of its two regions.
-//! There, a sketch and its measured error only ever rule candidates out, by the triangle inequality. Lists are ranked
+//! There, a sketch and its measured error only ever rule candidates out, by the triangle inequality or by [`cone`]. Lists are ranked
 //! by the contract's distance, between vectors that arrived losslessly.
 
 mod answers;
 mod balance;
 mod balls;
 mod candidates;
+mod cone;
 mod crowds;
 mod distances;
 mod estimates;

@@ -11,6 +11,7 @@ use kestrel_task::Result;
 use kestrel_task::messages::{OWN_PROFILES, Offer, PROFILES, Profile, RegionSample, Rules};
 use rayon::prelude::*;
 
+use super::cone::Border;
 use super::rule::Rule;
 use super::support::{Crossing, sketch_grid, write_runs};
 use super::tuning;
@@ -85,7 +86,7 @@ pub fn send_profiles(context: Context, plan: &Plan, sample: &RegionSample, with_
             let (vector, radius) = (points.vector(remote.row as usize), code_above(reach(remote)));
             Crossing { position: remote.row, radius, grid: sketch_grid(vector, radius, 0.0, Rule::default()) }
         };
-        let (probes, _) = write_runs(&points, &Vec::from_iter(probes.map(probe)));
+        let (probes, _) = write_runs(&points, &Vec::from_iter(probes.map(probe)), &Border::default());
         let points = remote_queries.iter().step_by(step.max(1)).map(point).collect();
         (region, Profile { radius_max, weight: (sample.stride * step) as f32, points, probes })
     };

@@ -239,7 +239,9 @@ fn levels(points: &Points, sent: &Outgoing) -> impl Iterator<Item = Option<Level
 /// Each point's error in the units of its grid, or zero if it is whole.
 fn errors(points: &Points, sent: &Outgoing) -> Vec<u32> {
     let mut centre = vec![0.0; points.dim];
-    let mut units = |position: u32, grid: Grid| grid.round(points.vector(position as usize), &mut centre);
+    let mut units = |position: u32, grid: Grid| {
+        grid.units(grid.round(points.vector(position as usize), &mut centre), points.dim)
+    };
     let sent = sent.positions.iter().zip(&sent.grids);
     sent.map(|(&position, grid)| grid.map_or(0, |exponent| units(position, Grid { exponent }))).collect()
 }

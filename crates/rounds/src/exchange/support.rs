@@ -3,7 +3,7 @@
 use std::hash::Hasher;
 
 use kestrel_codec::{Grid, Tree, read_flags, read_sketch_tree, write_flags, write_sketch_tree, write_sorted};
-use kestrel_partition::{Plan, Strips, Walk};
+use kestrel_partition::{Plan, Separator, Strips, Walk};
 use kestrel_search::Points;
 use kestrel_task::messages::{
     HOME_RADII, OWN_RULES, Outgoing, PART_RADII, RANKS, RULES, Ranks, RemotePoint, SENT, SUPPORT, Support,
@@ -14,6 +14,7 @@ use rayon::prelude::*;
 use rustc_hash::FxHasher;
 
 use super::balls::{read_balls, write_balls};
+use super::cone::{Border, Cone};
 use super::incoming::{Incoming, read_vectors, write_identities, write_vectors};
 use super::profile::agree;
 use super::rule::Rule;
@@ -45,7 +46,8 @@ pub fn send_support(context: Context) -> Result<TaskOutput> {
         borders[region as usize] = Rule::new(lengths, is_thin);
     }
 
-    let crossings = find_crossings(segment, &plan, index.points(), &radii, &borders)?;
+    let separators = plan.separators(home);
+    let crossings = find_crossings(segment, &plan, index.points(), &radii, &borders, &separators)?;
     let write = |(region, (crossings, &rule)): (usize, (Vec<Crossing>, &Rule))| {
         let region = region as u32;
         let parts = rules.parts.get(region as usize).cloned().unwrap_or(0..layout.parts);
@@ -53,7 +55,8 @@ pub fn send_support(context: Context) -> Result<TaskOutput> {
         let size = crossings.len().div_ceil(parts.len()).max(tuning::BLOCK_POINTS_MIN);
         let turns = parts.clone().cycle().skip(home as usize % parts.len());
         let keys = turns.map(|part| segment.peer_in(region) * layout.parts + part);
-        let write = |crossings| write_support(segment, index.points(), crossings, rule);
+        let border = Border::new(rule, &separators[region as usize]);
+        let write = |crossings| write_support(segment, index.points(), crossings, &border);
         let mut blocks = Vec::from_iter(keys.zip(crossings.chunks(size).map(write)));
         blocks.sort_by_key(|block| block.0);
         (blocks, rule.has_support().then(|| (lane_key(lane, region), write_ranks(&crossings, rule))))
@@ -89,8 +92,8 @@ fn find_crossings(
     points: &Points,
     radii: &[u32],
     borders: &[Rule],
+    separators: &[Separator],
 ) -> Result<Vec<Vec<Crossing>>> {
-    let separators = plan.separators(home);
     let home = home..home + 1;
     let support_radius_max = borders.iter().map(|rule| rule.support_radius).fold(0.0, f64::max);
     // Outside its strip, `Rule::bound_max` sends no point.
@@ -142,16 +145,16 @@ fn write_support(
     Segment { context, layout, .. }: Segment,
     points: &Points,
     crossings: &[Crossing],
-    rule: Rule,
+    border: &Border,
 ) -> (Support, Outgoing) {
-    let (runs, sent) = write_runs(points, crossings);
-    let needs_ids = layout.exchange == Exchange::Direct && rule.has_support();
+    let (runs, sent) = write_runs(points, crossings, border);
+    let needs_ids = layout.exchange == Exchange::Direct && border.rule.has_support();
     let wanted = sent.positions.iter().copied().filter(|_| needs_ids);
     (Support { runs, identities: write_identities(points, context.spec.list_length(), wanted).0 }, sent)
 }
 
 /// The same without ids. The points may travel in any order, since every later message follows the one that is recorded here.
-pub fn write_runs(points: &Points, crossings: &[Crossing]) -> (Vec<SupportRun>, Outgoing) {
+pub fn write_runs(points: &Points, crossings: &[Crossing], border: &Border) -> (Vec<SupportRun>, Outgoing) {
     let (dim, mut crossings, mut sent) = (points.dim, crossings.to_vec(), Outgoing::default());
     crossings.sort_by_key(|crossing| crossing.grid);
     let mut write_run = |run: &mut [Crossing]| {
@@ -161,9 +164,10 @@ pub fn write_runs(points: &Points, crossings: &[Crossing]) -> (Vec<SupportRun>, 
         let mut tree = None;
         if let Some(grid) = grid {
             let mut vector = vec![0.0; dim];
-            for (known, error) in known.chunks_exact_mut(dim).zip(&mut errors) {
+            for ((known, error), crossing) in known.chunks_exact_mut(dim).zip(&mut errors).zip(&*run) {
                 vector.copy_from_slice(known);
-                *error = grid.round(&vector, known);
+                let whole = grid.round(&vector, known);
+                *error = grid.units(border.error_to_tell(&vector, known, whole, crossing.radius), dim);
             }
             let mut reorder = |order: &[u32]| {
                 run.copy_from_slice(&pick(run, 1, order));
@@ -200,7 +204,10 @@ pub fn sketch_grid(vector: &[f32], radius: u32, depth: f64, rule: Rule) -> Optio
     // A point that all the other side's sent ones outrank is tested only against those that lie deeper.
     let skipped = if rule.outranks_short(radius) { 0.0 } else { rule.other_depth };
     let gap = if depth > 0.0 { (depth + skipped) / reach } else { tuning::SKETCH_GAP_UNKNOWN };
-    [gap, 1.0].into_iter().find_map(|gap| Grid::with_error(vector, tuning::sketch_error(gap) * reach))
+    let cone = Cone::new(rule, depth, radius);
+    let told = [gap, 1.0].into_iter().map(|gap| tuning::sketch_error(gap) * reach);
+    told.map(|told| cone.map_or(told, |cone| cone.whole_error(told)))
+        .find_map(|error| Grid::with_error(vector, error))
 }
 
 /// An order of the `sketches` in which each follows the first that equals it, or `None` if they need not move.
