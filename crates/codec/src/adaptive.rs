@@ -97,7 +97,7 @@ impl NumberWriter {
     #[inline]
     pub fn put(&mut self, context: usize, number: u32) {
         let plain = bit_length(number.into()).saturating_sub(LEADING_BITS);
-        self.put_class(context, (plain << (LEADING_BITS - 1)) + (number >> plain));
+        self.put_small(context, (plain << (LEADING_BITS - 1)) + (number >> plain));
         self.put_plain(number.into(), plain);
     }
 
@@ -112,7 +112,7 @@ impl NumberWriter {
     /// Adds a number of which only the length in bits can be foreseen.
     #[inline]
     pub fn put_wide(&mut self, context: usize, number: u64) {
-        self.put_class(context, bit_length(number));
+        self.put_small(context, bit_length(number));
         self.put_plain(number, bit_length(number).saturating_sub(1));
     }
 
@@ -127,8 +127,9 @@ impl NumberWriter {
         bytes
     }
 
+    /// Adds a number below 128, each of which has a chance of its own. Those below 15 take the least time.
     #[inline(always)]
-    fn put_class(&mut self, context: usize, class: u32) {
+    pub fn put_small(&mut self, context: usize, class: u32) {
         for nth in 0..class as usize / (SYMBOLS - 1) + 1 {
             let table = self.contexts.table(context, nth);
             let span = table.learn((class as usize - nth * (SYMBOLS - 1)).min(SYMBOLS - 1));
@@ -191,7 +192,7 @@ impl<'a> NumberReader<'a> {
     /// Undoes [`NumberWriter::put`].
     #[inline]
     pub fn take(&mut self, context: usize) -> u32 {
-        let class = self.take_class(context);
+        let class = self.take_small(context);
         let plain = (class >> (LEADING_BITS - 1)).saturating_sub(1);
         (u64::from(class - (plain << (LEADING_BITS - 1))) << plain | self.take_plain(plain)) as u32
     }
@@ -206,14 +207,15 @@ impl<'a> NumberReader<'a> {
     /// Undoes [`NumberWriter::put_wide`].
     #[inline]
     pub fn take_wide(&mut self, context: usize) -> u64 {
-        match self.take_class(context).min(u64::BITS) {
+        match self.take_small(context).min(u64::BITS) {
             0 => 0,
             length => 1 << (length - 1) | self.take_plain(length - 1),
         }
     }
 
+    /// Undoes [`NumberWriter::put_small`].
     #[inline(always)]
-    fn take_class(&mut self, context: usize) -> u32 {
+    pub fn take_small(&mut self, context: usize) -> u32 {
         let mut class = 0;
         for nth in 0..TABLES {
             let part = self.part(CHANCE_BITS);

@@ -311,7 +311,7 @@ mod tests {
             let bytes = with_simd!(kernel, simd => vectorised!(simd, encode(simd, 40, &coords)));
             let checksum =
                 bytes.iter().fold(0u32, |sum, &byte| sum.wrapping_mul(31).wrapping_add(byte.into()));
-            assert_eq!(checksum, 642_598_624, "{kernel:?}");
+            assert_eq!(checksum, 208_919_432, "{kernel:?}");
         }
     }
 }

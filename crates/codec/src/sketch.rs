@@ -231,7 +231,7 @@ mod tests {
             let Some(grid) = Grid::with_error(&vector, error * scale) else { return Ok(()) };
             let check = |grid: Grid, known: &[f32]| {
                 let mut centre = vec![0.0; dim];
-                let units = grid.round(&vector, &mut centre);
+                let units = grid.units(grid.round(&vector, &mut centre), vector.len());
                 assert_eq!(centre, known);
                 assert!(units <= 17 && squared_distance(&vector, known).sqrt() <= grid.error(units, dim));
             };

@@ -141,7 +141,9 @@ pub const SEARCHED_RADII: f64 = 2.4;
 /// The coarsest sketch's typical error is between half of this share of its radius and all of it.
 pub const SKETCH_ERROR_MAX: f64 = 0.22;
 /// The same for a sketch of the mean size. Those near a border are finer (`journal/sketch-precision.md`).
-pub const SKETCH_ERROR_USUAL: f64 = 0.076;
+pub const SKETCH_ERROR_USUAL: f64 = 0.089;
+/// The bytes of sketches that are coded along a spanning tree, as a share of those in any other order (`journal/spanning-trees.md`).
+pub const SKETCH_TREE_SHARE: f64 = 0.92;
 /// The longest support radius follows this quantile of the radii near its border. At 0.9 the exchange sends 4% more.
 pub const SUPPORT_RADIUS_QUANTILE: f64 = 0.97;
 
@@ -376,21 +378,21 @@ pub mod bytes {
     /// One coordinate of a sketch, for a probe that has too few listed points to encode.
     pub const SKETCHED_COORDINATE: f64 = 0.42;
     /// A sketch's error and radius.
-    pub const BESIDE_SKETCH: f64 = 1.15;
+    pub const BESIDE_SKETCH: f64 = 1.08;
     /// The flag that tells whether a sketch survived.
     pub const SURVIVAL: f64 = 0.065;
     /// A refined sketch's error.
     pub const BESIDE_REFINEMENT: f64 = 0.3;
     /// One rough distance, with its share of the flags and counts.
-    pub const ESTIMATE: f64 = 0.55;
+    pub const ESTIMATE: f64 = 0.48;
     /// Of requests, for each whole point.
     pub const REQUEST: f64 = 0.15;
     /// A whole point's flags, and the shrinking of its radius.
     pub const BESIDE_DETAILS: f64 = 0.9;
     /// An answer's float32 distance, and its reference to an id.
-    pub const ROUNDED_ANSWER: f64 = 3.9;
+    pub const ROUNDED_ANSWER: f64 = 3.2;
     /// The same with a float64 distance.
-    pub const EXACT_ANSWER: f64 = 7.6;
+    pub const EXACT_ANSWER: f64 = 7.4;
     /// The request for the exact distance of an answer that ties, and the reply.
     pub const TIE: [f64; 2] = [0.3, 8.0];
     /// Of the scores' fingerprints, k-distances and sightings, for each neighbour in another region.

@@ -247,7 +247,7 @@ mod tests {
             }
             length(dim, &cells);
             let cells = &cells[..rows.min(ROWS_MAX) * dim];
-            let with = |kernel| with_simd!(kernel, simd => vectorised!(simd, span(simd, dim, cells, cells)));
+            let with = |kernel: Kernel| with_simd!(kernel, simd => vectorised!(simd, span(simd, dim, cells, cells)));
             let trees = Vec::from_iter(Kernel::available().into_iter().map(with));
             prop_assert!(trees.iter().all(|tree| *tree == trees[0]));
         }

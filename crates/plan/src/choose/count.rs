@@ -4,7 +4,7 @@
 //! which borders it would cross. What no probe can tell is its neighbours' radii, which decide which end of a pair
 //! travels. [`crate::tuning::shares`] stands in for those, given how many of a probe's pairs are one-way.
 
-use kestrel_codec::{Grid, write_details, write_refinements, write_sketches};
+use kestrel_codec::{Grid, Tree, write_details, write_refinements, write_sketches};
 use kestrel_partition::lanes::square;
 use kestrel_partition::{Plan, Walk};
 use kestrel_search::{Cancelled, Points};
@@ -284,6 +284,7 @@ pub fn typical_sent_point(spec: &JobSpec, density: &DensityModel, counted: &[Cou
             rows if rows < LISTED_POINTS_MIN / 2 => bytes::SKETCHED_COORDINATE * spec.dim as f64,
             rows => write_sketches(spec.dim, grid, &block.coords).len() as f64 / rows as f64,
         };
+        let sketch = if Tree::suits(spec.dim, usize::MAX) { SKETCH_TREE_SHARE * sketch } else { sketch };
         let mirrored = Vec::from_iter(vector.iter().map(|x| -x));
         let copies = |grid| [(vector, grid), (&mirrored[..], grid)].into_iter().cycle().take(REPEATS);
         let (refinement, details) =

@@ -11,6 +11,10 @@ use crate::radius::FINAL;
 const CODES_PER_CHILD: u32 = 7;
 /// The mean radius rests on about the last two to this power.
 const MEAN_BITS: u32 = 3;
+/// The contexts.
+const RADIUS: usize = 0;
+const ERROR: usize = 1;
+const COPY: usize = 2;
 
 /// What both ends know of the points so far.
 struct Guesses {
@@ -22,22 +26,24 @@ struct Guesses {
     error: u32,
 }
 
-/// How one number is coded: its context, its expected value, and the bits of the difference that are taken to be random.
-type Guess = (usize, u32, u32);
-
 impl Guesses {
     fn new(tree: Option<&Tree>) -> Self {
         Self { links: tree.map(Tree::links).unwrap_or_default(), radii: Vec::new(), sum: 0, error: 0 }
     }
 
-    /// Those for the next point's radius and error. Without a tree, its parent is the point before it.
+    /// Whether the next point's sketch equals the last. It then mostly has the same radius and error too.
     #[inline]
-    fn next(&self) -> [Guess; 2] {
-        /// The usual error of a sketch, in its grid's units.
-        const USUAL_ERROR: u32 = 10;
+    fn is_copy(&self) -> bool {
+        matches!(self.links.get(self.radii.len()), Some(Link::Copy))
+    }
+
+    /// The context of the next point's radius, its expected value, and the bits of the difference that are taken to be random.
+    /// Without a tree, its parent is the point before it.
+    #[inline]
+    fn radius(&self) -> (usize, u32, u32) {
         let last = self.radii.last().copied().unwrap_or(FINAL);
         let (parent, children) = match self.links.get(self.radii.len()) {
-            Some(Link::Copy) => return [(2, last, 0), (3, self.error, 0)],
+            Some(Link::Copy) => return (COPY, last, 0),
             Some(&Link::Child { parent, children }) => {
                 (*self.radii.get(parent as usize).unwrap_or(&FINAL), children)
             }
@@ -46,7 +52,7 @@ impl Guesses {
         let mean = (self.sum >> MEAN_BITS) as u32;
         let between = if parent == FINAL { mean } else { mean.midpoint(parent) };
         let radius = between.wrapping_add(CODES_PER_CHILD).wrapping_sub(CODES_PER_CHILD * children.min(3));
-        [(0, radius, 2), (1, USUAL_ERROR, 0)]
+        (RADIUS, radius, 2)
     }
 
     #[inline]
@@ -65,12 +71,14 @@ impl Guesses {
 pub fn write_balls(tree: Option<&Tree>, balls: &[(u32, u32)]) -> Vec<u8> {
     let (mut out, mut guesses) = (NumberWriter::default(), Guesses::new(tree));
     for &(radius, error) in balls {
-        let [of_radius, of_error] = guesses.next();
-        let mut put = |number, (context, expected, plain)| out.put_near(context, number, expected, plain);
         if radius != FINAL {
-            put(radius, of_radius);
+            let (context, expected, plain) = guesses.radius();
+            out.put_near(context, radius, expected, plain);
         }
-        put(error, of_error);
+        match guesses.is_copy() {
+            true => out.put_near(COPY, error, guesses.error, 0),
+            false => out.put_small(ERROR, error),
+        }
         guesses.learn(radius, error);
     }
     out.finish()
@@ -80,9 +88,10 @@ pub fn write_balls(tree: Option<&Tree>, balls: &[(u32, u32)]) -> Vec<u8> {
 pub fn read_balls(bytes: &[u8], tree: Option<&Tree>, are_queries: &[bool]) -> Vec<(u32, u32)> {
     let (mut input, mut guesses) = (NumberReader::new(bytes), Guesses::new(tree));
     let read = |&is_query: &bool| {
-        let [of_radius, of_error] = guesses.next();
-        let mut take = |(context, expected, plain)| input.take_near(context, expected, plain);
-        let (radius, error) = (if is_query { take(of_radius) } else { FINAL }, take(of_error));
+        let (context, expected, plain) = guesses.radius();
+        let radius = if is_query { input.take_near(context, expected, plain) } else { FINAL };
+        let error =
+            if guesses.is_copy() { input.take_near(COPY, guesses.error, 0) } else { input.take_small(ERROR) };
         guesses.learn(radius, error);
         (radius, error)
     };

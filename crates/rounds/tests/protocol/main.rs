@@ -13,7 +13,7 @@ mod shares;
 mod ties;
 
 use kestrel_search::Points;
-use kestrel_task::messages::{Answers, Outgoing, RemotePoints};
+use kestrel_task::messages::{Answers, ExactDistances, Outgoing, RemotePoints};
 use kestrel_task::{DuplicatePart, Exchange, FileId, JobSpec, Kind, Scoring, Stage};
 
 use job::{Job, deal, spec};
@@ -108,12 +108,11 @@ fn a_sketch_beside_a_bot_does_not_pull_the_bot_in() {
     let named =
         job.files(Kind::Answers).flat_map(|(id, file)| file.batches.iter().map(move |block| (id, block)));
     let named = named.map(|(id, (sender, batch))| {
-        let (_, sent) = job.files(Kind::Completed).find(|(sent, _)| sent.index == *sender).unwrap();
-        let (_, sent) = sent.batches.iter().find(|(receiver, _)| *receiver == id.index).unwrap();
-        let Answers { counts, are_first_uses, .. } = job::decode(batch);
-        let counts = kestrel_codec::read_numbers(&counts, job::decode::<Outgoing>(sent).positions.len());
-        let total = counts.unwrap().iter().sum::<u32>() as usize;
-        kestrel_codec::read_flags(&are_first_uses, total).into_iter().filter(|&is_first| is_first).count()
+        let (_, told) = job.files(Kind::Told).find(|(told, _)| told.index == id.index).unwrap();
+        let (_, told) = told.batches.iter().find(|(receiver, _)| receiver == sender).unwrap();
+        let total = job::decode::<ExactDistances>(told).0.len();
+        let uses = kestrel_codec::read_uses(&job::decode::<Answers>(batch).uses, total).unwrap();
+        uses.into_iter().max().unwrap() as usize + 1
     });
     let revealed = completed.sum::<usize>() + named.sum::<usize>();
     assert!(revealed < 60_000, "{revealed} points were sent whole or named to another region");
