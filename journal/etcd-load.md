@@ -29,6 +29,7 @@ No period became longer: a wait ends at the last tick before its time. The ticks
 
 **What is left.** By proportion, 1,000 machines would take 0.6 of a core, which is not yet cheap. That is an estimate: on three cores, the benchmark did not finish with 1,000 stand-ins.
 The next design to try is a heartbeat key that one host writes and every client watches. Its arrival shows that a member follows the log, so a client would check only when it is late.
+On separate machines this load proved far dearer, and [leases and checks now grow with the cluster](bug-ingest-overloaded-etcd.md).
 
 **A start that was refused.** A test with two proxies once saw `up` exit with 3. Its check for a second member took only milliseconds if each address led to the same one.
 We infer that the proxies, which started with the members, had connected to only one so far. The check now goes on for six seconds before it refuses.

@@ -78,5 +78,5 @@ The simulation cannot show this, since its copies take no CPU time. There were t
 - Small copies no longer count towards the speed of a copy. They made a region seem too dear to move from a node that really was slow.
 
 **Ingest overloaded etcd.** When all 100 hosts ingested at once, 99 failed with "no answer from etcd". We suspected the new copysets and [ticks](etcd-load.md), but 08b52fe failed on 93.
-etcd's three hosts were among those that lost most CPU time to their neighbours, and when five of the best took their place, all ingests ended in 38 s. **This is not mended.** To try: no shards on etcd's hosts, and more patience in a large ingest.
+etcd's three hosts were among those that lost most CPU time to their neighbours, and when five of the best took their place, all ingests ended in 38 s. [Its own entry](bug-ingest-overloaded-etcd.md) has the causes and the mends.
 The retries heaped 5 to 8 GB on a few hosts, where 0.6 is even. We infer that these were the first to join again, so an upload now waits while fewer than half the nodes are up and others still join.
