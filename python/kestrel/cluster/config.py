@@ -32,8 +32,10 @@ COPYSET_HOSTS = 4
 CATALOG_ID_FILE = "catalog-id"
 #: What some settings were called in earlier releases, and are called now.
 FORMER_NAMES = {"upkeep_seconds": "maintenance_seconds"}
+#: Preemptible machines commonly get 30 s, and a host needs a few of those to stop.
+NOTICE_SECONDS = 25
 #: These are left out of the file while they have these values, so that earlier releases can still read it.
-_UNWRITTEN = (("rack", ""), ("copyset", ""), ("copies", 2))
+_UNWRITTEN = (("rack", ""), ("copyset", ""), ("copies", 2), ("notice_seconds", NOTICE_SECONDS))
 
 
 def check_name(name: object, of: str) -> None:
@@ -124,6 +126,8 @@ class Settings:
     disk_stall_seconds: float = 30
     #: The files of a node that has been away for this long are copied again.
     repair_after_seconds: float = 10
+    #: After SIGTERM, a host stays for up to this long to hand over its work. With 0 it leaves at once.
+    notice_seconds: float = NOTICE_SECONDS
     #: How often files are repaired and collected, and how fast each node rereads its disk.
     maintenance_seconds: float = 2
     scrub_mib_per_second: float = 8
@@ -142,6 +146,8 @@ class Settings:
             raise ConfigError(f"copies is {self.copies}, and must be 2 or 3")
         if self.lease_seconds < 2:
             raise ConfigError("lease_seconds must be at least 2, the shortest that etcd grants")
+        if not 0 <= self.notice_seconds <= 3600:
+            raise ConfigError(f"notice_seconds is {self.notice_seconds}, and must be from 0 to 3600")
         if not self.disk_stall_seconds >= 1:
             raise ConfigError("disk_stall_seconds must be at least 1")
 

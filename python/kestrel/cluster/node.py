@@ -21,7 +21,7 @@ from kestrel.cluster.host import markers
 from kestrel.cluster.host.liveness import LivenessProbe
 from kestrel.cluster.membership import FAILING, NODES
 from kestrel.cluster.processes import ProcessRegistry, confine, log_to_stderr
-from kestrel.cluster.repair import inventory, maintenance
+from kestrel.cluster.repair import inventory, maintenance, notice
 from kestrel.cluster.repair.disk_probe import DiskProbe
 from kestrel.cluster.restore import backup, census, witness
 from kestrel.core.background import keep_running, stop_on_signals
@@ -44,12 +44,14 @@ class NodeProcess:
         self._config, self._node = config, config.node(name)
         self._registry = ProcessRegistry(config, self._node.host).create()
         self._serving = False
+        #: That of its latest stay among the members.
+        self._context: Context | None = None
         self._probe = DiskProbe(config, self._node)
         #: The fault of its disk that the node has made known, and the lease of that notice.
         self._notice: tuple[str, Session] | None = None
 
     def run(self) -> None:
-        """Returns on SIGTERM or SIGINT."""
+        """Returns on SIGINT, or on SIGTERM once it has handed over."""
         config, node, registry = self._config, self._node, self._registry
         if registry.lock(node.name) is None:
             raise ConflictError(f"{node.name} is already running here")
@@ -58,7 +60,7 @@ class NodeProcess:
         registry.record(node.name, os.getpid(), control_hosts=[host.name for host in config.control_hosts])
         log_to_stderr()
         allow_many_connections()
-        self._stop = stop_on_signals()
+        self._stop = stop_on_signals(self._hand_over, config.settings.notice_seconds)
         self._all_cores = os.sched_getaffinity(0)
         self._ensure_supervisor()
         if not markers.settle(registry, node.dir, [node.name], self._stop):
@@ -96,6 +98,10 @@ class NodeProcess:
             self._store.stop()
             self._withdraw_notice()
             self._release_supervisor()
+
+    def _hand_over(self) -> None:
+        if self._context and not self._context.stop.is_set():
+            notice.hand_over(self._context)
 
     def _open_store(self) -> _native.StoreServer:
         node, secrets = self._node, self._config.secrets
@@ -148,6 +154,7 @@ class NodeProcess:
             )
             if not etcd.txn(same_era, [*joins, Delete(FAILING + node.name)], idempotent=True).succeeded:
                 return
+            self._context = context
             self._withdraw_notice()
             log.info("%s has joined, at %s", node.name, node.endpoint)
             keep_running("liveness probe", LivenessProbe(context).watch, context.stop)

@@ -32,10 +32,29 @@ def keep_running(
     threading.Thread(target=loop, name=name, daemon=True).start()
 
 
-def stop_on_signals() -> threading.Event:
-    """An event that SIGTERM or SIGINT will set. Call it from the main thread."""
-    stop = threading.Event()
+def stop_on_signals(hand_over: Callable[[], None], seconds: float) -> threading.Event:
+    """An event that SIGINT sets at once, and SIGTERM when `hand_over` has returned or has had `seconds`.
+
+    Call it from the main thread.
+    """
+    stop, first = threading.Event(), threading.Lock()
+
+    def leave() -> None:
+        try:
+            hand_over()
+        except (KestrelError, OSError) as error:
+            log.warning("cannot hand over: %s", error)
+        finally:
+            stop.set()
+
+    def end(number: int) -> None:
+        if number == signal.SIGTERM and seconds:
+            if first.acquire(blocking=False):
+                threading.Thread(target=leave, name="hand-over", daemon=True).start()
+            stop.wait(seconds)
+        stop.set()
+
     for number in (signal.SIGTERM, signal.SIGINT):
         # From another thread, because the interrupted one may be holding the event's lock.
-        signal.signal(number, lambda *_: threading.Thread(target=stop.set).start())
+        signal.signal(number, lambda got, _: threading.Thread(target=end, args=[got], daemon=True).start())
     return stop

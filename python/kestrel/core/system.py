@@ -72,11 +72,11 @@ class Process(NamedTuple):
             return 0
         return (int(pages[1]) - int(pages[2])) * os.sysconf("SC_PAGE_SIZE")
 
-    def signal(self, number: int = signal.SIGKILL) -> None:
-        """Signals it, and the group that it leads if it leads one."""
+    def signal(self, number: int = signal.SIGKILL, *, alone: bool = False) -> None:
+        """Signals it and, unless `alone`, the group that it leads if it leads one."""
         if self.alive:
             with contextlib.suppress(ProcessLookupError):
-                (os.killpg if os.getpgid(self.pid) == self.pid else os.kill)(self.pid, number)
+                (os.killpg if not alone and os.getpgid(self.pid) == self.pid else os.kill)(self.pid, number)
 
     def wait(self, timeout: float) -> bool:
         """Whether it has ended."""

@@ -258,7 +258,7 @@ class _Run:
                 what = "results were lost before they were stored, and are made again"
                 driver.tell("fault", {"time": seconds, "node": None, "what": what})
                 driver.inherit()
-            files = self._drive(driver, detector, Stalls(pool, self.resources.wait_seconds))
+            files = self._drive(driver, detector, pool)
             setup["history"] = json.loads(driver.schedule.progress())["history"]
             if not self.uploads:
                 self._reread_input(pool, detector)
@@ -295,9 +295,9 @@ class _Run:
             elif isinstance(cause := getattr(error, "cause", None), InputError):
                 raise cause
 
-    def _drive(self, driver: Driver, detector: FailureDetector, stalls: Stalls) -> list[dict]:
+    def _drive(self, driver: Driver, detector: FailureDetector, pool: Pool) -> list[dict]:
         """The files of the result, once the schedule has them all."""
-        shown_at, plan = 0.0, None
+        shown_at, plan, stalls = 0.0, None, Stalls(pool, self.resources.wait_seconds)
         with contextlib.closing(driver.steps()) as steps:
             for _ in steps:
                 detector.adapt_timeout(driver.schedule.round(), driver.now())
@@ -308,6 +308,7 @@ class _Run:
                     if not driver.ending:
                         self.head.require()
                         stalls.look(progress)
+                        pool.dismiss(progress["released"])
         match driver.ending:
             case {"do": "commit", "files": files}:
                 return files

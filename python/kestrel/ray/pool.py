@@ -9,16 +9,19 @@ import queue
 import statistics
 import threading
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from concurrent.futures import Future
 from dataclasses import dataclass
+from functools import partial
 from typing import NamedTuple
 
 import ray
 from ray.actor import ActorHandle
 
 from kestrel.core import units
+from kestrel.core.background import keep_running
 from kestrel.errors import InputError, KestrelError, UnavailableError
+from kestrel.ray import notices
 from kestrel.ray.actor import JobWorker, WorkerConfig
 from kestrel.ray.head import Head
 from kestrel.runtime.local import MEMORY_MIN
@@ -106,6 +109,10 @@ class Pool:
         for _ in range(shape.workers):
             self._inbox.put(self._launch)
         self._thread.start()
+        self._closing = threading.Event()
+        keep_running(
+            "notices", partial(self._inbox.put, self._read_notices), self._closing, notices.POLL_SECONDS
+        )
 
     def members(self) -> dict[str, Member]:
         """The workers that are up. The dictionary is replaced at each change, never altered."""
@@ -149,10 +156,16 @@ class Pool:
                     return
             time.sleep(0.02)
 
+    def dismiss(self, names: Iterable[str]) -> None:
+        """Ends these workers, which have handed over, so that Ray can finish draining their nodes."""
+        for actor in filter(None, map(self._actors.get, names)):
+            self._inbox.put(partial(ray.kill, actor))
+
     def close(self) -> None:
         """Gives every worker's CPUs and memory back to Ray."""
         if not self._is_closed:
             self._is_closed = True
+            self._closing.set()
             self._inbox.put(None)
             # Ray's calls never return without its head, and its workers then end by themselves.
             while self._thread.is_alive() and not self._head.is_lost:
@@ -206,12 +219,25 @@ class Pool:
         self._when_done(self._actors[name].live.remote(), self._on_death, name)
 
     def _on_death(self, name: str, reply: Future) -> None:
-        log.warning("%s was lost: %s", name, reply.exception())
+        if not (is_replaced := self._members[name].notice_seconds > 0):
+            log.warning("%s was lost: %s", name, reply.exception())
         self._members = {other: member for other, member in self._members.items() if other != name}
         # An actor that Ray merely cannot reach must not keep its reservation.
         ray.kill(self._actors.pop(name))
         self._on_change()
-        self._launch()
+        if not is_replaced:
+            self._launch()
+
+    def _read_notices(self) -> None:
+        """A worker's replacement is asked for at once, so that it may be there in time to take over."""
+        seconds_left = notices.draining_hosts()
+        for name, member in self._members.items():
+            if member.host in seconds_left and not member.notice_seconds:
+                self._members = self._members | {
+                    name: member._replace(notice_seconds=seconds_left[member.host])
+                }
+                self._on_change()
+                self._launch()
 
 
 def worker_name(number: int) -> str:

@@ -7,6 +7,7 @@ import contextlib
 import itertools
 import json
 import logging
+import math
 import queue
 import time
 from collections import Counter
@@ -18,7 +19,7 @@ from typing import NamedTuple
 from kestrel import _native
 from kestrel.errors import JobFailedError
 from kestrel.runtime.failure_detector import FailureDetector, LiveNode
-from kestrel.runtime.member import Member
+from kestrel.runtime.member import RECEIPT_PREFIX, Member
 
 log = logging.getLogger(__name__)
 
@@ -38,7 +39,9 @@ _INHERIT_SECONDS = 5.0
 _HAND_OVER_SECONDS = 2.0
 #: A disk with a job's results to flush may be busy for long. The schedule copies elsewhere meanwhile.
 _OPERATION_SECONDS = 600.0
-_RECEIPT_PREFIX, _INTERIM_PREFIX = "receipt-", "interim-"
+_INTERIM_PREFIX = "interim-"
+#: A notice takes a moment to get here, and so does the answer on its way back.
+_NOTICE_DELAY_SECONDS = 1.0
 
 
 class Excluded(NamedTuple):
@@ -108,12 +111,16 @@ class Driver:
         self._actors: dict[int, object] = {}
         #: Those that an earlier coordinator began, and whose receipts are to be asked for at the next poll.
         self._adopted: dict[int, object] = {}
+        #: By name and incarnation, when the nodes that have given notice will go.
+        self._deadlines: dict[tuple[str, int], float] = {}
         self._verdicts: list[tuple[str, str, bool]] = []
         self._poll_at = self.now() + _POLL_SECONDS
         #: The schedule's last action, if that was to commit or to fail.
         self.ending: dict | None = None
         #: How many attempts have been lost with their workers.
         self.crashes = 0
+        #: How many nodes have gone after giving notice.
+        self.departures = 0
         #: Set this if another driver will go on with the job, and with the attempts that are running.
         self.has_successor = False
         #: The CPU time of each attempt whose receipt was inherited.
@@ -202,6 +209,7 @@ class Driver:
             return []
         self._live_nodes = new
         events = [{"down": name} for name in old.keys() - new.keys()]
+        self.departures += sum(old[name].member.notice_seconds > 0 for name in old.keys() - new.keys())
         for name, live in new.items():
             if name in old and old[name].actor is not live.actor:
                 # Ray may take far longer to fail the calls to a worker that has been replaced.
@@ -216,8 +224,16 @@ class Driver:
                 place = {"name": name, "host": member.host, "address": member.endpoint}
                 place |= {"rack": member.rack, "copyset": member.copyset}
                 duties = {"works": works, "stores": name not in self._excluded.files}
-                events.append({"up": {**place, "incarnation": member.incarnation, **duties}})
+                stay = {"incarnation": member.incarnation, "notice": self._notice(member)}
+                events.append({"up": place | stay | duties})
         return [json.dumps(event) for event in events]
+
+    def _notice(self, member: Member) -> dict[str, float | None] | None:
+        """Its deadline counts from when it was first seen here, so no two clocks are compared."""
+        if not 0 < member.notice_seconds < math.inf:
+            return {"leaves_at": None} if member.notice_seconds else None
+        deadline = self.now() + member.notice_seconds - _NOTICE_DELAY_SECONDS
+        return {"leaves_at": self._deadlines.setdefault((member.name, member.incarnation), deadline)}
 
     def _run(self, node: str, attempt: int, assignment: str) -> None:
         actor = self._actors[attempt] = self._live_nodes[node].actor
@@ -337,7 +353,7 @@ class Driver:
             stored = [] if listing.exception() else listing.result()
             files.append((name, [(file.name, file.checksum) for file in stored]))
             for file in stored:
-                if file.name.startswith(f"{self._folder}/{_RECEIPT_PREFIX}"):
+                if file.name.startswith(f"{self._folder}/{RECEIPT_PREFIX}"):
                     receipt_holders.setdefault(file.name, []).append(live_nodes[name].member.peer)
                 elif file.name.startswith(f"{self._folder}/{_INTERIM_PREFIX}"):
                     interim_holders[file.name] = [live_nodes[name].member.peer]

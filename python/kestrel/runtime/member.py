@@ -4,6 +4,8 @@ from typing import NamedTuple
 
 #: Every certificate carries this name beside its addresses, so a client may always ask for it.
 SERVER_NAME = "kestrel"
+#: How the name of each receipt in a job's folder begins.
+RECEIPT_PREFIX = "receipt-"
 
 
 class Member(NamedTuple):
@@ -30,6 +32,8 @@ class Member(NamedTuple):
     #: The hosts, and the racks among them, that its cluster file asks to hold each durable file.
     copies: int = 2
     copy_racks: int = 1
+    #: Once it has given notice, for how long it stays at most. For a job, a drained node's notice is infinite.
+    notice_seconds: float = 0.0
 
     @property
     def location(self) -> tuple[str, str, str]:

@@ -32,7 +32,7 @@ from kestrel.cluster.processes import ProcessRegistry, log_to_stderr
 from kestrel.cluster.restore import write_offs
 from kestrel.cluster.restore.roll_call import RollCall
 from kestrel.core.background import keep_running, stop_on_signals
-from kestrel.core.system import allow_many_connections
+from kestrel.core.system import Process, allow_many_connections
 from kestrel.errors import ConflictError
 
 log = logging.getLogger(__name__)
@@ -73,10 +73,11 @@ class HostSupervisor:
         self._nodes = [node.name for node in config.nodes_on(host)]
         self._with_nodes, self._linger = with_nodes, with_nodes or linger
         self._started: dict[str, float] = {}
+        self._is_leaving = False
         self._frozen: collections.Counter[str] = collections.Counter()
 
     def run(self) -> None:
-        """Returns on SIGTERM or SIGINT, having stopped everything on the host."""
+        """Stops everything on the host and returns: on SIGINT, or on SIGTERM once its nodes have handed over."""
         registry = self._registry
         if registry.lock() is None:
             raise ConflictError(f"{registry.host.name} is already running here")
@@ -88,7 +89,7 @@ class HostSupervisor:
         registry.record("supervisor", os.getpid(), linger=self._linger)
         log_to_stderr(without_waiting=True)  # It may hold the lease of Ray's head.
         allow_many_connections()
-        self._stop = stop_on_signals()
+        self._stop = stop_on_signals(self._give_notice, self._config.settings.notice_seconds)
         for name in RAY_PROCESSES:  # A dead supervisor's. Its etcd is adopted.
             registry.kill(name)
         try:
@@ -101,7 +102,8 @@ class HostSupervisor:
             credentials.take_up(registry)
             self._start_services()
             for tick in itertools.count():
-                self._start_nodes(first=tick == 0)
+                if not self._is_leaving:
+                    self._start_nodes(first=tick == 0)
                 registry.reap()
                 if tick % 4 == 0:
                     self._replace_frozen()
@@ -175,13 +177,23 @@ class HostSupervisor:
                 log.warning("killing %s, which is frozen", name)
                 process.signal()
 
-    def _stop_everything(self) -> None:
-        registry = self._registry
-        # A node that is leaving may be waiting for this supervisor.
-        found = filter(None, map(registry.recall, self._nodes))
+    def _signal_nodes(self, number: signal.Signals) -> list[Process]:
+        """Returns those that it has signalled. A node that is already leaving may be waiting for this supervisor."""
+        found = filter(None, map(self._registry.recall, self._nodes))
         nodes = [process for process, notes in found if "leaving" not in notes]
         for process in nodes:
-            process.signal(signal.SIGTERM)
+            process.signal(number, alone=True)
+        return nodes
+
+    def _give_notice(self) -> None:
+        """The nodes need the host's other servers until they have handed over."""
+        self._is_leaving = True
+        for process in self._signal_nodes(signal.SIGTERM):
+            if not process.paused:
+                process.wait(self._config.settings.notice_seconds)
+
+    def _stop_everything(self) -> None:
+        registry, nodes = self._registry, self._signal_nodes(signal.SIGINT)
         for process in nodes:
             process.wait(3)
         for name in RAY_PROCESSES:

@@ -64,17 +64,22 @@ class Publisher:
             new["plan"] = outline(json.loads(plan))
         done = 0.0 if new["seconds_left"] is None else min(0.99, now / (now + new["seconds_left"]))
         monotonic = {"round": max(old["round"], new["round"]), "progress": max(old["progress"], done)}
-        self._latest = old | new | monotonic | self._losses(driver) | {"seconds": now}
+        self._latest = old | new | monotonic | self._losses(driver, new["released"]) | {"seconds": now}
         self._changed.set()
 
-    def _losses(self, driver: Driver) -> dict[str, list[str]]:
-        """What the job has `lost`: a host, or a node whose host has others left. It cannot lose what it `never_had`."""
+    def _losses(self, driver: Driver, released: dict[str, bool]) -> dict[str, list[str]]:
+        """What the job has `lost`: a host, or a node whose host has others left. It cannot lose what it `never_had`.
+
+        Those that handed over their work first have `left`.
+        """
         live = {name: each.member.host for name, each in driver.live_nodes.items()}
         self._live_count, self._host_of = len(live), self._host_of | live
         away, hosts = self._host_of.keys() - live.keys(), set(live.values())
         never_had = away.intersection(self._latest.get("never_had", away))
-        lost = {name if self._host_of[name] in hosts else self._host_of[name] for name in away - never_had}
-        return {"lost": sorted(lost), "never_had": sorted(never_had)}
+        left = {name for name in away if released.get(name) or name in self._latest.get("left", ())}
+        gone = away - never_had - left
+        lost = {name if self._host_of[name] in hosts else self._host_of[name] for name in gone}
+        return {"lost": sorted(lost), "left": sorted(left), "never_had": sorted(never_had)}
 
     def close(self) -> None:
         """Ends the thread that publishes."""

@@ -14,7 +14,7 @@ from kestrel.cluster.etcd import Absent, Delete, Entry, Etcd, Get, Modified, Put
 from kestrel.cluster.failures import is_loss
 from kestrel.cluster.membership import NODES_ASKED_AT_ONCE, present
 from kestrel.cluster.redundancy import Redundancy
-from kestrel.cluster.repair import health, inventory
+from kestrel.cluster.repair import health, inventory, notice
 from kestrel.cluster.restore import orphans, write_offs
 from kestrel.core.parallel import in_parallel
 from kestrel.errors import ConflictError, UnavailableError
@@ -38,12 +38,13 @@ _NOT_TAKEN = (
 def drain(config: Config, etcd: Etcd, node: str, progress: Callable[[int], None] = lambda _: None) -> None:
     """Returns when nothing depends on `node`. It gets no new files until `undrain`.
 
-    The nodes move the files, so that goes on if this call is interrupted. `progress` hears how many files,
+    The nodes and the running job move the files, so that goes on if this call is interrupted. `progress` hears how many files,
     ingests and jobs are still in the way. Raises `UnavailableError` if some files stay out of their reach.
     """
     config.node(node)
     _check_no_orphans(etcd, node)
     mark, under_way = _mark(etcd, node)
+    jobs = notice.running_jobs(etcd)
     others, stall_seconds = _OtherCopies(etcd, config.store_client()), config.settings.stall_seconds
     for_holders = _Patience(node, stall_seconds, _UNREADABLE)
     for_takers = _Patience(node, _STALLS_MAX * stall_seconds * config.oversubscription, _NOT_TAKEN)
@@ -51,6 +52,9 @@ def drain(config: Config, etcd: Etcd, node: str, progress: Callable[[int], None]
         _check_not_undone(etcd, node, mark)
         (opened,) = etcd.txn(then=[_OPEN_FOLDERS]).reads
         under_way &= {entry.key for entry in opened}
+        under_way -= {
+            keys.WRITING + job.folder for job in jobs if notice.has_released(etcd, job, node, mark.created)
+        }
         try:
             staying, redundancy = _staying(etcd, node)
         except _TooFewHosts:

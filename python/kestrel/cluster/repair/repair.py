@@ -112,13 +112,16 @@ class Repair:
             log.info("took %s back into use", listed)
 
     def _staying(self, nodes: Iterable[str]) -> list[Member]:
-        return present((node for node in nodes if node not in self.draining), self.members)
+        members = present((node for node in nodes if node not in self.draining), self.members)
+        return [member for member in members if not member.notice_seconds]
 
     def _is_spare(self, copies: Copies) -> bool:
         """The earliest holders stay, so a node that returns gets its share of the load back."""
         kept = self._staying(copies.nodes)
         if self.node in self.draining:
             return self.redundancy.is_met(kept)
+        if self.members[self.node].notice_seconds:
+            return False  # It may be only restarting.
         for holder in kept[::-1] if len(kept) > self.redundancy.copies else ():
             if self.redundancy.is_met(other for other in kept if other != holder):
                 kept.remove(holder)
