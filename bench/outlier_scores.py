@@ -172,11 +172,13 @@ def labelled(folder: Path) -> Iterator[tuple[str, np.ndarray, np.ndarray, float]
 def real(options) -> None:
     from sklearn.metrics import average_precision_score, roc_auc_score
 
-    print("Average precision (area under the ROC curve): means over five thinnings, on standardised features")
+    print(
+        f"Average precision (area under the ROC curve): means over {options.thinnings} thinnings, on standardised features"
+    )
     print_header("Data", "Points", "Outliers", *SCORINGS)
     for name, features, is_rare, share in labelled(options.folder):
         figures = []
-        for seed in range(options.seed, options.seed + 5):
+        for seed in range(options.seed, options.seed + options.thinnings):
             rare = np.random.default_rng(seed).permutation(np.flatnonzero(is_rare))[
                 : int(share * (~is_rare).sum())
             ]
@@ -187,7 +189,7 @@ def real(options) -> None:
                 [[f(is_rare[rows], s) for f in (average_precision_score, roc_auc_score)] for s in scores]
             )
         print_row(
-            name, f"{len(rows):,}", len(rare), *(f"{a:.2f} ({b:.2f})" for a, b in np.mean(figures, axis=0))
+            name, f"{len(rows):,}", len(rare), *(f"{a:.4f} ({b:.2f})" for a, b in np.mean(figures, axis=0))
         )
 
 
@@ -218,11 +220,17 @@ def main() -> None:
     add("folders", type=Path, nargs="*")
     add("--points", type=lambda text: int(float(text)), default=1_000_000, help="of honest merchants")
     add("--seed", type=int, default=0)
+    add(
+        "--thinnings",
+        type=int,
+        default=100,
+        help="of each labelled set; a mean of five is too noisy to compare",
+    )
     add("--top", type=int, default=5000)
     add("--repeats", type=int, default=5, help="timed pairs of jobs")
     add("--job-option", action="append", default=[], help="such as --job-option=--regions=32")
     options = parser.parse_args()
-    if not options.folders and options.command != "merchants":
+    if not options.folders and options.command not in ("merchants", "tills"):
         parser.error(f"{options.command} needs a folder")
     options.folder = next(iter(options.folders), None)
     commands[options.command](options)

@@ -18,6 +18,8 @@ import kestrel
 import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
+from kestrel.cluster import web
+from kestrel.cluster.config import Config
 from kestrel.datasets.ledger import Ledger
 
 DAYS, POINTS_PER_CARD = 30, 40
@@ -32,6 +34,21 @@ def timed(*arguments: object) -> tuple[float, float, float]:
     _, status, usage = os.wait4(process.pid, 0)
     assert status == 0, arguments
     return time.monotonic() - start, usage.ru_utime + usage.ru_stime, usage.ru_maxrss / 1024
+
+
+def spent_by_nodes() -> np.ndarray:
+    """The CPU seconds that all nodes have used so far, and the bytes that their stores have sent."""
+    config = Config.load()
+    pages = [
+        web.fetch(config, (node.address, node.metrics_port), "/metrics") for node in config.nodes.values()
+    ]
+    lines, names = (
+        "".join(pages).splitlines(),
+        ["kestrel_cpu_seconds_total", "kestrel_store_bytes_sent_total"],
+    )
+    return np.array(
+        [sum(float(line.split()[-1]) for line in lines if line.startswith(name)) for name in names]
+    )
 
 
 def ingest(ledger: Ledger, points: int) -> None:
@@ -65,7 +82,7 @@ def main() -> None:
         pq.write_table(pa.Table.from_batches(ledger.batches(options.points, options.points + 1000)), late)
         card, job = 4 * 10**15, result.report["seconds"]
         print(
-            f"The job took {job:.0f} s.\n\n| Command | Seconds | Of the job | Client's CPU seconds | MiB |\n|---|---|---|---|---|"
+            f"The job took {job:.0f} s.\n\n| Command | Seconds | Of the job | Client's CPU seconds | MiB | Nodes' CPU seconds | MB sent |\n|---|---|---|---|---|---|---|"
         )
         for question in [
             "outliers --quiet",
@@ -77,9 +94,11 @@ def main() -> None:
             "report --by card_id -o -",
         ]:
             command, *more = question.split()
+            before = spent_by_nodes()
             seconds, cpu, memory = timed(command, "night", *more)
+            nodes_cpu, sent = spent_by_nodes() - before
             print(
-                f"| `{question}` | {seconds:.1f} | {seconds / job:.1%} | {cpu:.1f} | {memory:.0f} |",
+                f"| `{question}` | {seconds:.1f} | {seconds / job:.1%} | {cpu:.1f} | {memory:.0f} | {nodes_cpu:.1f} | {sent / 1e6:.1f} |",
                 flush=True,
             )
     finally:

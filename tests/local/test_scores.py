@@ -3,6 +3,7 @@
 import kestrel
 import numpy as np
 import pytest
+from kestrel import cli
 from scipy.sparse import csr_array
 from scipy.sparse.csgraph import connected_components
 from sklearn.neighbors import LocalOutlierFactor
@@ -162,3 +163,35 @@ def test_about_one_point_in_s_scores_s_or_more():
 )
 def test_every_score_is_a_number(points, scoring):
     assert np.isfinite(kestrel.knn(np.float32(points), scores=scoring).scores).all()
+
+
+def with_replaying_bots(jitter: float) -> np.ndarray:
+    """A cloud, and two bots that repeat 300 and 50 vectors of one tiny spot 40 times each. No list links two of those."""
+    bots = [
+        spot + 1e-3 * cloud(count, 8, seed=count).repeat(40, axis=0) for spot, count in [(1, 300), (-1, 50)]
+    ]
+    return np.vstack([cloud(20_000, 8), np.vstack(bots) + jitter * cloud(14_000, 8, seed=3)])
+
+
+@pytest.mark.parametrize("jitter", [0, 1e-6])
+@pytest.mark.parametrize(
+    "options",
+    [{}, {"regions": 37}, {"metric": "cosine"}, {"float64": 1e9}],
+    ids=str,
+)
+def test_a_bot_that_repeats_many_vectors_is_one_group(options, jitter):
+    points, ids = with_replaying_bots(jitter), np.random.default_rng(0).permutation(34_000)
+    if "float64" in options:
+        points, options = points + np.float64(options["float64"]), {}
+    groups = kestrel.knn(points, ids=ids, scores=True, **options).report["duplicate_groups"]
+    bots = ids[20_000:32_000], ids[32_000:]
+    assert [(group["id"], group["points"]) for group in groups] == [(bot.min(), len(bot)) for bot in bots]
+    assert all(0 < group["k_distance"] < 0.02 for group in groups)
+
+
+def test_such_a_bots_members_are_listed_from_regions_that_are_searched_in_parts(tmp_path):
+    np.save(path := tmp_path / "points.npy", with_replaying_bots(1e-6))
+    options = "--quiet", "--scores", "--regions=3", "--segments=2", "--parts=2"
+    assert cli.main(["knn", str(path), str(tmp_path / "out"), *options]) == 0
+    members = [kestrel.groups(tmp_path / "out", number)["id"].to_pylist() for number in (1, 2)]
+    assert members == [list(range(20_000, 32_000)), list(range(32_000, 34_000))]

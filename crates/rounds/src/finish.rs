@@ -12,7 +12,7 @@ use crate::Context;
 use crate::exchange::load_found;
 use crate::region::Segment;
 use crate::rows::{Group, GroupWriter, group_rows};
-use crate::scores::Wants;
+use crate::scores::{Anchors, Wants};
 
 /// The `Finish` stage.
 pub fn finish(context: Context) -> Result<TaskOutput> {
@@ -29,6 +29,7 @@ pub fn finish(context: Context) -> Result<TaskOutput> {
 
     // Only one part's lists are in memory at a time, and only its pairs are held twice.
     let mut writer = GroupWriter::new(context, Kind::FinishRows);
+    let anchors = Anchors::new(context);
     for lists in segment.open_lists() {
         let mut lists = lists?;
         enter(&mut lists.siblings, &mut dictionary, &mut owners);
@@ -41,7 +42,7 @@ pub fn finish(context: Context) -> Result<TaskOutput> {
             let rows = first..lists.rows().len().min(first + group_rows(k));
             let (mut group, mut near, mut squared) =
                 (Group::with_capacity(rows.len(), k, context.spec.metric), Vec::new(), Vec::new());
-            for at in rows {
+            for at in rows.clone() {
                 let position = lists.rows()[at];
                 near.clear();
                 let positions = lists.list(at, &index, &mut squared);
@@ -54,6 +55,7 @@ pub fn finish(context: Context) -> Result<TaskOutput> {
                 foreign.for_each(|place| is_listed[place].store(true, Relaxed));
                 group.push(points.ids[position as usize], k, near.iter().copied());
             }
+            anchors.note_indexed(&group, &dictionary, points, &lists.rows()[rows]);
             group
         };
         let groups = Vec::from_iter((0..lists.rows().len()).step_by(group_rows(k)));
@@ -67,7 +69,7 @@ pub fn finish(context: Context) -> Result<TaskOutput> {
     let output = writer.finish()?;
     drop(found);
     note_listed(&mut wants, dictionary.drain(points.len()..), owners.drain(..), is_listed.drain(..));
-    wants.send(context)?;
+    wants.send(context, anchors.finish())?;
     Ok(output)
 }
 

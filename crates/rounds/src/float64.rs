@@ -4,11 +4,14 @@
 
 use kestrel_search::{Float64Index, Lists};
 use kestrel_tables::Input;
+use kestrel_task::messages::{PossibleAnchors, SETTLED, Settled};
 use kestrel_task::{Files, JobSpec, Kind, Result, TaskOutput};
 use rayon::prelude::*;
+use rustc_hash::FxHashMap;
 
 use crate::Context;
 use crate::rows::{Group, GroupWriter, group_rows};
+use crate::scores::Anchors;
 
 /// An index holds fewer than 2³¹ points.
 const BLOCK_ROWS_MAX: u64 = 1 << 30;
@@ -53,6 +56,7 @@ pub fn search_float64(
     };
 
     let mut writer = GroupWriter::new(context, Kind::HomeRows);
+    let anchors = Anchors::new(context);
     // Each row is an id, and the number of its list.
     let mut store = |lists: &Lists, rows: &[(u64, u32)]| {
         let k = spec.list_length();
@@ -67,6 +71,7 @@ pub fn search_float64(
                     (0..k).map(|at| at + usize::from(at >= own)).map(|at| (squared[at], slots[at])),
                 );
             }
+            anchors.note(&group, &ids, |_| None, |_| Vec::new());
             group
         })
     };
@@ -79,6 +84,7 @@ pub fn search_float64(
             let rows = batch.zip(0..).flat_map(|(at, list)| index.rows_of(at).map(move |row| (row, list)));
             store(&lists, &Vec::from_iter(rows.map(|(row, list)| (ids[row as usize], list))))?;
         }
+        store_anchors(files, points, &ids, anchors.finish())?;
         return writer.finish();
     }
     for batch in asking.cut(asking.rows().div_ceil(batch_rows)) {
@@ -98,7 +104,23 @@ pub fn search_float64(
         }
         store(&lists, &Vec::from_iter(batch.ids.iter().copied().zip(0..)))?;
     }
+    store_anchors(files, points, &ids, anchors.finish())?;
     writer.finish()
+}
+
+/// Fetches the vectors of the possible anchors, and passes them on as `home` does.
+fn store_anchors(files: &dyn Files, points: &Input, ids: &[u64], mut anchors: PossibleAnchors) -> Result<()> {
+    if anchors.is_empty() {
+        return Ok(());
+    }
+    let places = FxHashMap::from_iter(anchors.iter().map(|anchor| anchor.0).zip(0usize..));
+    for (row, &place) in (0..).zip(ids).filter_map(|(row, id)| Some((row, places.get(id)?))) {
+        let point = points.read_float64(row..row + 1)?;
+        let values = (*point.coords).as_ref().iter();
+        let left_over = values.clone().map(|&value| (value - f64::from(value as f32)) as f32);
+        anchors[place].1 = values.map(|&value| value as f32).chain(left_over).collect();
+    }
+    SETTLED.write(files, [(0, Settled { bits: Vec::new(), anchors })])
 }
 
 /// Lets the neighbours that were `found` in the block that begins at `first_row` compete for places in `lists`.

@@ -9,8 +9,8 @@ use std::ops::Range;
 use kestrel_partition::{Plan, Walk};
 use kestrel_search::{Index, Kernel, Lists, Points};
 use kestrel_task::messages::{
-    HOME_LISTS, HomeLists, PART_RADII, REGION_SAMPLE, Radii, RegionSample, RemoteNeighbours, SEGMENT_MATCHES,
-    SETTLED, Settled, Vectors,
+    HOME_LISTS, HomeLists, PART_RADII, PossibleAnchors, REGION_SAMPLE, Radii, RegionSample, RemoteNeighbours,
+    SEGMENT_MATCHES, SETTLED, Settled, Vectors,
 };
 use kestrel_task::{Kind, Result, TaskOutput};
 use rayon::prelude::*;
@@ -22,6 +22,7 @@ use crate::radius::{FINAL, code_above};
 use crate::region::Segment;
 use crate::route::read_routed;
 use crate::rows::{Group, group_rows, write_groups};
+use crate::scores::Anchors;
 use crate::{Context, repeats};
 
 /// Another segment is searched for so many neighbours at a time, whose lists take 12 bytes each.
@@ -32,7 +33,8 @@ pub fn home(context: Context) -> Result<TaskOutput> {
     let plan = Plan::read(context.files)?;
     let Some(index) = build_index(context)? else { return Ok(TaskOutput::default()) };
     let (points, stride) = (index.points(), profile_stride(index.points().len()));
-    let (sample, was_open) = (profile_rows(points, stride), still_open(context, points.len())?);
+    let (sample, earlier) = (profile_rows(points, stride), settled_earlier(context)?);
+    let was_open = earlier.as_ref().map(|settled| kestrel_codec::read_flags(&settled.bits, points.len()));
     let wanted = was_open.clone().map(|mut wanted| {
         sample.iter().for_each(|&row| wanted[row as usize] = true);
         wanted
@@ -42,7 +44,12 @@ pub fn home(context: Context) -> Result<TaskOutput> {
     })?;
     let rows = 0..points.len() as u32;
     if plan.regions() == 1 {
-        return store_rows(context, Kind::HomeRows, &points.ids, points, &lists, &Vec::from_iter(rows));
+        let (output, anchors) = store_settled(context, points, &lists, &Vec::from_iter(rows), earlier)?;
+        if !anchors.is_empty() {
+            let bits = kestrel_codec::write_flags(&vec![false; points.len()]);
+            SETTLED.write(context.files, [(0, Settled { bits, anchors })])?;
+        }
+        return Ok(output);
     }
 
     let mut radii = radii(&lists);
@@ -57,10 +64,11 @@ pub fn home(context: Context) -> Result<TaskOutput> {
     settled.iter().for_each(|&row| radii[row as usize] = FINAL);
     save_lists(context, 0, &lists, 0, open)?;
     PART_RADII.write(context.files, [(0, Radii(radii))])?;
+    let (output, anchors) = store_settled(context, points, &lists, &settled, earlier)?;
     if !settled.is_empty() {
-        SETTLED.write(context.files, [(0, Settled { bits: kestrel_codec::write_flags(&is_open) })])?;
+        SETTLED
+            .write(context.files, [(0, Settled { bits: kestrel_codec::write_flags(&is_open), anchors })])?;
     }
-    let output = store_rows(context, Kind::HomeRows, &points.ids, points, &lists, &settled)?;
     drop(lists);
     Segment::of(context)?.save_index(index)?;
     Ok(output)
@@ -297,11 +305,28 @@ fn find_open(plan: &Plan, region: u32, points: &Points, radii: &[u32]) -> Vec<bo
 
 /// When a region is redone but its settled rows survive on two hosts, only its open points need a search.
 /// That is what makes a late failure cheap. `None` means search them all.
-fn still_open(context: Context, count: usize) -> Result<Option<Vec<bool>>> {
+fn settled_earlier(context: Context) -> Result<Option<Settled>> {
     if context.files.wants(Kind::HomeRows) {
         return Ok(None);
     }
-    Ok(SETTLED.read_one(context.files, 0)?.map(|settled| kestrel_codec::read_flags(&settled.bits, count)))
+    SETTLED.read_one(context.files, 0)
+}
+
+/// Stores the settled `rows`, and finds the possible anchors among them, unless an `earlier` attempt has.
+fn store_settled(
+    context: Context,
+    points: &Points,
+    lists: &Lists,
+    rows: &[u32],
+    earlier: Option<Settled>,
+) -> Result<(TaskOutput, PossibleAnchors)> {
+    if let Some(settled) = earlier {
+        return Ok((TaskOutput::default(), settled.anchors));
+    }
+    let anchors = Anchors::new(context);
+    let note = |group: &Group, rows: &[u32]| anchors.note_indexed(group, &points.ids, points, rows);
+    let output = store_rows(context, Kind::HomeRows, &points.ids, points, lists, rows, note)?;
+    Ok((output, anchors.finish()))
 }
 
 /// Keeps the lists of the open `rows`. The first of `lists` is that of position `first`.
@@ -312,6 +337,7 @@ fn save_lists(context: Context, part: u32, lists: &Lists, first: u32, rows: Vec<
 }
 
 /// Stores the lists of `rows`, which no other region can change. Each row of `lists` belongs to one of `ids`.
+/// `note` sees each group with its rows, even if the file is not wanted.
 pub fn store_rows(
     context: Context,
     kind: Kind,
@@ -319,14 +345,20 @@ pub fn store_rows(
     points: &Points,
     lists: &Lists,
     rows: &[u32],
+    note: impl Fn(&Group, &[u32]) + Sync,
 ) -> Result<TaskOutput> {
     let groups = Vec::from_iter(rows.chunks(group_rows(lists.k)));
-    write_groups(context, kind, &points.ids, &groups, |rows| {
+    let fill = |rows: &&[u32]| {
         let mut group = Group::with_capacity(rows.len(), lists.k, context.spec.metric);
         for &row in *rows {
             let (positions, squared) = lists.row(row as usize);
             group.push(ids[row as usize], lists.k, squared.iter().copied().zip(positions.iter().copied()));
         }
+        note(&group, rows);
         group
-    })
+    };
+    if !context.files.wants(kind) {
+        groups.par_iter().for_each(|rows| drop(fill(rows)));
+    }
+    write_groups(context, kind, &points.ids, &groups, fill)
 }

@@ -116,7 +116,7 @@ pub fn home(context: Context) -> Result<TaskOutput> {
     let lists = search(context, &index, &queries.coords, &vec![f64::INFINITY; queries.len()])?;
     if plan.regions() == 1 {
         let rows = Vec::from_iter(0..queries.len() as u32);
-        return store_rows(context, Kind::FinishRows, &queries.ids, index.points(), &lists, &rows);
+        return store_rows(context, Kind::FinishRows, &queries.ids, index.points(), &lists, &rows, |_, _| ());
     }
 
     let (region, part) = (context.index / parts, context.index % parts);

@@ -5,6 +5,8 @@ use std::cmp::Reverse;
 
 use serde::{Deserialize, Serialize};
 
+use crate::JobSpec;
+
 /// Which score a job stores with each row. `CONTRIBUTING.md` says how to add one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "kebab-case")]
@@ -29,7 +31,7 @@ pub struct DuplicateGroup {
     pub id: u64,
     /// How many points are in it.
     pub points: u64,
-    /// The largest k-distance of any of them. It is zero if they are all equal.
+    /// The largest k-distance of any of them, or distance from its first [`Anchor`] to another. It is zero if they are all equal.
     pub k_distance: f32,
 }
 
@@ -45,17 +47,28 @@ pub struct DuplicatePart {
     /// The ids by which other tasks know parts of the same group. A part that others may name lists its own id.
     /// So a part without any is a whole group.
     pub joins: Vec<u64>,
+    /// Where the part's lowest id lies, if that is known.
+    pub anchor: Option<Box<Anchor>>,
+}
+
+/// The place of a set of near-duplicates. Sets whose anchors are within reach of each other are one group, though no list links them.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Anchor {
+    /// The vector of its lowest id. A float64 one is followed by what rounding it left over.
+    pub vector: Vec<f32>,
+    /// The largest k-distance of a near-duplicate, which is the same in the whole job.
+    pub reach: f32,
 }
 
 impl DuplicatePart {
     /// A part that is not yet known to join any other.
     pub fn new(id: u64, points: u64) -> Self {
-        Self { id, points, k_distance: 0.0, joins: Vec::new() }
+        Self { id, points, k_distance: 0.0, joins: Vec::new(), anchor: None }
     }
 
     /// Those of a segment's parts that the report may need: all that continue elsewhere, however small, and the
-    /// largest whole groups. Any other has as many groups before it as a job reports.
-    pub fn worth_passing_on(parts: Vec<Self>) -> Vec<Self> {
+    /// whole ones that [contend](DuplicateGroup::contends) even among this segment's alone.
+    pub fn worth_passing_on(parts: Vec<Self>, spec: &JobSpec) -> Vec<Self> {
         let (mut parts, mut whole): (Vec<_>, Vec<_>) =
             parts.into_iter().partition(|part| !part.joins.is_empty());
         for part in &mut parts {
@@ -63,7 +76,8 @@ impl DuplicatePart {
             part.joins.dedup();
         }
         whole.sort_unstable_by_key(|part| (Reverse(part.points), part.id));
-        parts.extend(whole.into_iter().take(DuplicateGroup::REPORTED_MAX));
+        let contends = |(place, part): &(usize, Self)| DuplicateGroup::contends(*place, part.points, spec);
+        parts.extend(whole.into_iter().enumerate().take_while(contends).map(|(_, part)| part));
         parts
     }
 }
@@ -71,4 +85,19 @@ impl DuplicatePart {
 impl DuplicateGroup {
     /// How many groups a job reports: the largest, and among equals those with the lowest ids.
     pub const REPORTED_MAX: usize = 200;
+
+    /// The most linked sets that are compared by their anchors. One task does that, while the job waits.
+    pub fn contenders_max(spec: &JobSpec) -> usize {
+        ((1 << 17) / spec.dim).clamp(Self::REPORTED_MAX, 4096)
+    }
+
+    /// Whether a linked set of so many points may be merged by its anchor. The limit bounds the vectors that go to one task.
+    pub fn may_merge(points: u64, spec: &JobSpec) -> bool {
+        points > (spec.list_length() as u64).max(spec.points >> 18)
+    }
+
+    /// Whether a linked set, at this place among all of them by size, may be reported or merged.
+    pub fn contends(place: usize, points: u64, spec: &JobSpec) -> bool {
+        place < Self::REPORTED_MAX || place < Self::contenders_max(spec) && Self::may_merge(points, spec)
+    }
 }

@@ -27,7 +27,7 @@ impl Components {
         Self((0..points as u32).map(AtomicU32::new).collect())
     }
 
-    fn root(&self, mut number: u32) -> u32 {
+    pub fn root(&self, mut number: u32) -> u32 {
         loop {
             let parent = self.0[number as usize].load(Relaxed);
             let above = self.0[parent as usize].load(Relaxed);

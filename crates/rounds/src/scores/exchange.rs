@@ -5,7 +5,7 @@ use std::ops::Range;
 use kestrel_codec::{read_numbers, write_numbers};
 use kestrel_task::messages::{
     CANDIDATES, FINGERPRINTS, K_DISTANCE_COUNTS, K_DISTANCES, KDistances, NUMBERING, Numbering, Numbers,
-    OWN_K_DISTANCES, OwnKDistances,
+    OWN_K_DISTANCES, OWNERS, OwnKDistances, Owners, SETTLED,
 };
 use kestrel_task::{Result, Scoring, TaskOutput};
 use rayon::prelude::*;
@@ -54,9 +54,12 @@ pub fn ask(context: Context) -> Result<TaskOutput> {
         Ok((group.file.ids(group.number).map_err(damaged)?, k_distances))
     };
     let (ids, k_distances): (Vec<_>, Vec<_>) = groups.par_iter().map(read).collect::<Result<_>>()?;
-    let own = OwnKDistances { ids: ids.concat(), k_distances: k_distances.concat() };
+    let (mut noted, mut anchors) = (read_state(context, OWNERS)?, read_state(context, SETTLED)?.anchors);
+    anchors.append(&mut noted.anchors);
+    anchors.sort_by_key(|anchor| anchor.0);
+    let own = OwnKDistances { ids: ids.concat(), k_distances: k_distances.concat(), anchors };
 
-    let numbering = number_neighbours(context, &groups, &own.ids)?;
+    let numbering = number_neighbours(&noted, &groups, &own.ids)?;
     let (bits, wanted) = (fingerprint_bits(own.ids.len()), by_owner(&numbering));
     let requests = wanted.iter().map(|wanted| (wanted.owner, request(&wanted.hashes, bits)));
     FINGERPRINTS.write(context.files, requests)?;
@@ -66,7 +69,7 @@ pub fn ask(context: Context) -> Result<TaskOutput> {
     Ok(TaskOutput::default())
 }
 
-fn number_neighbours(context: Context, groups: &[RowGroup], ids: &[u64]) -> Result<Numbering> {
+fn number_neighbours(noted: &Owners, groups: &[RowGroup], ids: &[u64]) -> Result<Numbering> {
     let own = NumberTable::of(ids, 0);
     let look_up = |group: &RowGroup| {
         let mut dictionary = group.file.dictionary(group.number).map_err(damaged)?;
@@ -87,7 +90,7 @@ fn number_neighbours(context: Context, groups: &[RowGroup], ids: &[u64]) -> Resu
         let blanks = numbers.iter_mut().filter(|number| **number == FOREIGN);
         blanks.zip(ids).for_each(|(number, id)| *number = foreign.get(id));
     });
-    Ok(Numbering { dictionaries, owners: owners(context, foreign_ids.len())?, foreign_ids })
+    Ok(Numbering { dictionaries, owners: owners(noted, foreign_ids.len())?, foreign_ids })
 }
 
 /// The foreign points that one region owns, by ascending hash.

@@ -8,9 +8,10 @@ use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
 use kestrel_task::messages::GROUP_PARTS;
-use kestrel_task::{DuplicateGroup, DuplicatePart, Result, Spool};
+use kestrel_task::{Anchor, DuplicateGroup, DuplicatePart, Result, Spool};
 use rustc_hash::FxHashMap;
 
+use super::anchors::merge;
 use crate::Context;
 
 /// The memory for each entry of a pass's table. It pays for the table while that grows, and for the spools' batches.
@@ -32,18 +33,23 @@ fn batch_items(context: Context) -> usize {
 pub fn send_parts(context: Context, parts: Vec<DuplicatePart>, points: usize) -> Result<()> {
     let share = batch_items(context) as u64 * points as u64 / context.spec.points;
     let ids_max = (share as usize).max(BLOCK_IDS_MIN);
-    let (mut blocks, mut room) = (Vec::<Vec<DuplicatePart>>::new(), 0);
-    for mut part in DuplicatePart::worth_passing_on(parts) {
+    let (mut blocks, mut room) = (Vec::<Vec<DuplicatePart>>::new(), 0usize);
+    for mut part in DuplicatePart::worth_passing_on(parts, context.spec) {
+        if part.joins.is_empty() && !DuplicateGroup::may_merge(part.points, context.spec) {
+            part.anchor = None;
+        }
         // The joins that do not fit in one block go as further parts of that id, which have no points.
         let further = part.joins.split_off(part.joins.len().min(ids_max - 1));
         let id = part.id;
         let piece = |joins: &[u64]| DuplicatePart { joins: joins.to_vec(), ..DuplicatePart::new(id, 0) };
         for piece in std::iter::once(part).chain(further.chunks(ids_max - 1).map(piece)) {
-            if room <= piece.joins.len() {
+            let ids =
+                1 + piece.joins.len() + piece.anchor.as_ref().map_or(0, |anchor| anchor.vector.len() / 2);
+            if room < ids {
                 blocks.push(Vec::new());
                 room = ids_max;
             }
-            room -= 1 + piece.joins.len();
+            room = room.saturating_sub(ids);
             blocks.last_mut().expect("it has room").push(piece);
         }
     }
@@ -55,7 +61,7 @@ pub type Memberships = BTreeMap<u32, Vec<(u64, u8)>>;
 
 /// Joins all segments' parts, and returns the largest groups of more than k points, largest first, and then by id.
 pub fn largest_groups(context: Context) -> Result<(Vec<DuplicateGroup>, Memberships)> {
-    let (mut parts, mut joins) = receive_parts(context)?;
+    let (mut parts, mut joins, anchors) = receive_parts(context)?;
     while !joins.is_empty() {
         rename_some(&mut parts, &mut joins, entries_max(context))?;
     }
@@ -63,13 +69,18 @@ pub fn largest_groups(context: Context) -> Result<(Vec<DuplicateGroup>, Membersh
     while !parts.is_empty() {
         for group in add_up_some(&mut parts, &mut added, entries_max(context))?.into_values() {
             largest.extend(Some(group).filter(|group| group.points > context.spec.list_length() as u64));
-            if largest.len() == 2 * DuplicateGroup::REPORTED_MAX {
-                keep_reported(&mut largest);
+            if largest.len() == 2 * DuplicateGroup::contenders_max(context.spec) {
+                keep_contenders(context, &mut largest);
             }
         }
     }
-    keep_reported(&mut largest);
-    let numbers = FxHashMap::from_iter(largest.iter().map(|group| group.id).zip(1..=u8::MAX));
+    keep_contenders(context, &mut largest);
+    let mut merged = merge(context, largest, anchors)?;
+    merged.sort_unstable_by_key(|(group, _)| (Reverse(group.points), group.id));
+    let (largest, sets): (Vec<_>, Vec<_>) = merged.into_iter().take(DuplicateGroup::REPORTED_MAX).unzip();
+    let numbered = sets.into_iter().zip(1..=u8::MAX);
+    let numbers =
+        FxHashMap::from_iter(numbered.flat_map(|(ids, number)| ids.into_iter().map(move |id| (id, number))));
     let mut memberships = Memberships::new();
     added.drain(|(part, (segment, id)), _| {
         if let Some(&number) = numbers.get(&part.id).filter(|_| part.points > 0) {
@@ -80,19 +91,25 @@ pub fn largest_groups(context: Context) -> Result<(Vec<DuplicateGroup>, Membersh
     Ok((largest, memberships))
 }
 
-fn keep_reported(groups: &mut Vec<DuplicateGroup>) {
+fn keep_contenders(context: Context, groups: &mut Vec<DuplicateGroup>) {
     groups.sort_unstable_by_key(|group| (Reverse(group.points), group.id));
-    groups.truncate(DuplicateGroup::REPORTED_MAX);
+    let contends = |&(place, group): &(usize, &DuplicateGroup)| {
+        DuplicateGroup::contends(place, group.points, context.spec)
+    };
+    groups.truncate(groups.iter().enumerate().take_while(contends).count());
 }
 
 /// Parts that have the same id belong to one group. Each comes with its segment, and the id that it has there.
 type Parts<'a> = Spool<'a, (DuplicateGroup, (u32, u64))>;
 /// So do those of two ids that are joined.
 type Joins<'a> = Spool<'a, [u64; 2]>;
+/// Each comes with the id of its part.
+type Anchors<'a> = Spool<'a, (u64, Anchor)>;
 
-fn receive_parts(context: Context<'_>) -> Result<(Parts<'_>, Joins<'_>)> {
+fn receive_parts(context: Context<'_>) -> Result<(Parts<'_>, Joins<'_>, Anchors<'_>)> {
     let (files, batch_items) = (context.files, batch_items(context));
     let (mut parts, mut joins) = (Parts::new(files, batch_items), Joins::new(files, batch_items));
+    let mut anchors = Spool::new(files, batch_items.div_ceil(2 + context.spec.dim / 4));
     for key in 0.. {
         let blocks = GROUP_PARTS.read(files, key)?;
         if blocks.is_empty() {
@@ -100,12 +117,13 @@ fn receive_parts(context: Context<'_>) -> Result<(Parts<'_>, Joins<'_>)> {
         }
         for (segment, part) in blocks.into_iter().flat_map(|(from, block)| std::iter::repeat(from).zip(block))
         {
-            let DuplicatePart { id, points, k_distance, joins: others } = part;
+            let DuplicatePart { id, points, k_distance, joins: others, anchor } = part;
+            anchor.into_iter().try_for_each(|anchor| anchors.push((id, *anchor)))?;
             parts.push((DuplicateGroup { id, points, k_distance }, (segment, id)))?;
             others.into_iter().filter(|&other| other != id).try_for_each(|other| joins.push([id, other]))?;
         }
     }
-    Ok((parts, joins))
+    Ok((parts, joins, anchors))
 }
 
 /// Carries out joins until `entries_max` ids have given way to lower ones, and renames those in all that remains.

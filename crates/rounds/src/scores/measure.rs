@@ -17,14 +17,14 @@ use kestrel_task::messages::{
     CANDIDATES, EXCESS_COUNTS, MEASURE_COUNTS, MEASURES, Measures, Numbers, OWN_FINDINGS, OWN_K_DISTANCES,
     OwnFindings, OwnKDistances, SCALE, SIGHTINGS, Sightings,
 };
-use kestrel_task::{DuplicatePart, Metric, Result, Scoring, TaskOutput};
+use kestrel_task::{DuplicatePart, Result, Scoring, TaskOutput};
 use rayon::prelude::*;
 
 use super::duplicates::{Components, Parts, part_runs, receive_excess};
 use super::exchange::{Neighbours, rounded};
 use super::groups::send_parts;
 use super::ranks::histogram;
-use super::{RowGroup, damaged, lof, open_rows, read_state, row_groups, scoring};
+use super::{RowGroup, anchors, damaged, in_metric, lof, open_rows, read_state, row_groups, scoring};
 use crate::Context;
 
 /// A point is a near-duplicate if its k-distance is this many times less than the job's usual one. If it is also
@@ -173,15 +173,13 @@ fn vouch(measures: &mut Measures, vouched_far: &[f32], number: usize) {
 pub fn measure(context: Context) -> Result<TaskOutput> {
     let (own, files) = (read_state(context, OWN_K_DISTANCES)?, open_rows(context)?);
     let (neighbours, groups) = (Neighbours::receive(context, &own.k_distances)?, row_groups(&files));
-    // A cosine distance goes as the square of a length.
-    let in_metric = |ratio: f32| if context.spec.metric == Metric::Cosine { ratio * ratio } else { ratio };
     let reader = Reader {
         k: context.spec.list_length(),
         scoring: scoring(context),
         scale: read_state(context, SCALE)?,
-        duplicate_ratio: in_metric(DUPLICATE_RATIO),
-        vouching_share: in_metric(VOUCHING_SHARE),
-        suspect_ratio: in_metric(SUSPECT_RATIO),
+        duplicate_ratio: in_metric(context, DUPLICATE_RATIO),
+        vouching_share: in_metric(context, VOUCHING_SHARE),
+        suspect_ratio: in_metric(context, SUSPECT_RATIO),
         own: &own,
         neighbours: &neighbours,
         vouched: neighbours.k_distances.iter().map(|_| AtomicBool::new(false)).collect(),
@@ -209,6 +207,7 @@ pub fn measure(context: Context) -> Result<TaskOutput> {
     let is_member = |k_distance| reader.is_duplicate(k_distance);
     let mut parts = Parts::gather(&reader.components, &own, is_member, receive_excess(context)?)
         .ok_or_else(|| EXCESS_COUNTS.malformed())?;
+    anchors::attach(context, &mut parts, &own, is_member, reader.scale / reader.duplicate_ratio);
     let sightings = neighbours.owners.iter().map(|(owner, candidates)| {
         let flags = reader.vouched[candidates.clone()].iter().map(|flag| flag.load(Relaxed));
         let vouched = write_flags(&Vec::from_iter(flags));

@@ -14,6 +14,7 @@
 //! and whatever is gathered from many lists is a count or a flag. The stages start from result files, which are on
 //! two hosts already, so losing a node while scoring repeats no search.
 
+mod anchors;
 mod duplicates;
 mod exchange;
 mod fingerprints;
@@ -26,10 +27,11 @@ mod wants;
 use std::ops::Range;
 
 use kestrel_tables::StoredRows;
-use kestrel_task::{Channel, Kind, Result, RowsFile, Scoring, TaskError};
+use kestrel_task::{Channel, Kind, Metric, Result, RowsFile, Scoring, TaskError};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
+pub use anchors::Anchors;
 pub use exchange::{answer, ask};
 pub use measure::{combine, measure};
 pub use ranks::{rank, scale, score_excess, scores};
@@ -83,6 +85,11 @@ fn read_state<T: Default + Send + Serialize + DeserializeOwned>(
 
 fn scoring(context: Context) -> Scoring {
     context.spec.scores.expect("only a job with scores has these stages")
+}
+
+/// A ratio of lengths, as one of the job's distances. A cosine distance goes as the square of a length.
+fn in_metric(context: Context, ratio: f32) -> f32 {
+    if context.spec.metric == Metric::Cosine { ratio * ratio } else { ratio }
 }
 
 fn damaged(error: impl std::fmt::Display) -> TaskError {

@@ -5,10 +5,9 @@ use std::collections::BTreeMap;
 
 use kestrel_codec::{read_numbers, write_numbers};
 use kestrel_task::Result;
-use kestrel_task::messages::{OWNERS, Owners};
+use kestrel_task::messages::{OWNERS, Owners, PossibleAnchors};
 use rayon::prelude::*;
 
-use super::read_state;
 use crate::Context;
 
 /// The points of other regions that are in this region's final lists. Scoring needs a number about each.
@@ -24,8 +23,8 @@ impl Wants {
 
     /// Stores what was noted, if the job has scores. The task that writes `FinishRows` calls it once.
     /// The ids are in the stored rows already, so only their regions are kept, in about four bits each.
-    pub fn send(mut self, context: Context) -> Result<()> {
-        if context.spec.scores.is_none() || self.0.is_empty() {
+    pub fn send(mut self, context: Context, anchors: PossibleAnchors) -> Result<()> {
+        if context.spec.scores.is_none() || self.0.is_empty() && anchors.is_empty() {
             return Ok(());
         }
         self.0.par_sort_unstable();
@@ -36,13 +35,12 @@ impl Wants {
         regions.sort_by_key(|region| Reverse(counts[region]));
         let place_of = BTreeMap::from_iter(regions.iter().copied().zip(0..));
         let places = write_numbers(&Vec::from_iter(self.0.iter().map(|(_, region)| place_of[region])));
-        OWNERS.write(context.files, [(0, Owners { count: self.0.len() as u32, regions, places })])
+        OWNERS.write(context.files, [(0, Owners { count: self.0.len() as u32, regions, places, anchors })])
     }
 }
 
 /// The home region of each of the `count` foreign points in the region's lists, by ascending id.
-pub fn owners(context: Context, count: usize) -> Result<Vec<u32>> {
-    let noted = read_state(context, OWNERS)?;
+pub fn owners(noted: &Owners, count: usize) -> Result<Vec<u32>> {
     let places = read_numbers(&noted.places, count).filter(|_| noted.count as usize == count);
     let owners = places
         .and_then(|places| places.iter().map(|&place| noted.regions.get(place as usize).copied()).collect());

@@ -24,6 +24,6 @@ pub(super) fn plan() -> PlanSummary {
 pub(super) fn graph(spec: &JobSpec) -> Graph {
     let mut stages = Graph::new(&JobSpec { queries: None, ..spec.clone() }, Some(&plan())).stages().to_vec();
     stages.retain(|spec| spec.stage == Stage::Home || spec.stage >= Stage::ScoreAsk);
-    (stages[0].inputs, stages[0].outputs) = (Vec::new(), vec![Kind::HomeRows]);
+    (stages[0].inputs, stages[0].outputs) = (Vec::new(), vec![Kind::HomeRows, Kind::Settled]);
     Graph::of(stages, spec, Some(&plan()))
 }

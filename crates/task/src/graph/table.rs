@@ -152,7 +152,7 @@ fn scoring_stages(scoring: Scoring) -> Vec<StageSpec> {
     // Only the Local Outlier Factor reads the lists twice.
     let for_lof = |inputs| if scoring == Scoring::Lof { inputs } else { &[][..] };
     vec![
-        stage(S::ScoreAsk,     Segments, &[rows, &[Own(K::Owners)]],
+        stage(S::ScoreAsk,     Segments, &[rows, &[Own(K::Owners), Own(K::Settled)]],
               &[K::Fingerprints, K::OwnKDistances, K::Numbering, K::KDistanceCounts]),
         stage(S::ScoreScale,   Fixed(1), &[&[Every(K::KDistanceCounts)]], &[K::Scale]),
         stage(S::ScoreAnswer,  Segments, &[&[Own(K::OwnKDistances), Shuffle(K::Fingerprints)]],

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::RemoteNeighbours;
+use super::{PossibleAnchors, RemoteNeighbours};
 use crate::Kind;
 use crate::channel::{Channel, raw};
 
@@ -106,11 +106,13 @@ pub struct LowestIds {
 pub const SETTLED: Channel<Settled> = Channel::new(Kind::Settled);
 
 /// Which of a region's points already have their rows stored, so that a rebuild need not search for them.
-#[derive(Serialize, Deserialize)]
+#[derive(Default, Serialize, Deserialize)]
 pub struct Settled {
     /// Flags: whether each position of the region's index is still open.
     #[serde(with = "raw")]
     pub bits: Vec<u8>,
+    /// Those among the stored rows, in a job with scores.
+    pub anchors: PossibleAnchors,
 }
 
 /// A segment's index, from `home` or `index` to its region's later tasks. The [`lane_key`](super::lane_key)s number its slices.

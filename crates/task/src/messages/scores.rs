@@ -19,7 +19,12 @@ pub struct Owners {
     /// For each foreign point by ascending id, its region's place in `regions`, Rice coded.
     #[serde(with = "raw")]
     pub places: Vec<u8>,
+    /// Those among the rows that `finish` stored.
+    pub anchors: PossibleAnchors,
 }
+
+/// The ids and vectors of the few points that may prove to be an [`Anchor`](crate::Anchor), by ascending id.
+pub type PossibleAnchors = Vec<(u64, Vec<f32>)>;
 
 /// From `repeats` to `score-measure`, under the vectors' home. It is stored on two hosts for the same reason as [`OWNERS`].
 pub const EXCESS_COUNTS: Channel<ExcessCounts> = Channel::new(Kind::ExcessCounts);
@@ -61,6 +66,8 @@ pub struct OwnKDistances {
     /// Each point's distance to its k-th neighbour.
     #[serde(with = "raw")]
     pub k_distances: Vec<f32>,
+    /// Those among all these points.
+    pub anchors: PossibleAnchors,
 }
 
 /// From `score-ask` to its own region's `score-measure`, under key 0.
