@@ -14,10 +14,14 @@ from kestrel.errors import InputError, NotFoundError, WrongResultError
 from kestrel.results.conditions import comparable
 from kestrel.results.id_set import IdSet
 from kestrel.results.ranking import require_kept, require_scores, require_single_values, unused_name
-from kestrel.results.reader import COPIES, RowReader, kept_names, row_schema
+from kestrel.results.reader import COPIES, Among, RowReader, kept_names, row_schema
 
 #: Counts of values are added up whenever this many more have gathered.
 _COUNTS_WAITING_MAX = 1 << 20
+#: Up to this many members are looked up by their ids alone.
+_LOOKED_UP_MAX = 1 << 15
+#: Where a group lies is judged by up to this many of its members, drawn from this many of all groups'.
+_SAMPLE_MAX, _SAMPLED_FROM_MAX = 32, 1 << 18
 
 
 def groups(result: RowReader, members: int | None, by: str | None) -> pa.Table:
@@ -42,10 +46,10 @@ def groups(result: RowReader, members: int | None, by: str | None) -> pa.Table:
         raise NotFoundError(f"{result.name} has no group {number}; {known}")
     if by:
         return counts_by(result, [number], by).rename_columns([group, by, count])
-    ids, _ = members_of(result, [number])
+    ids, group_of = members_of(result, [number])
     rows = pa.table({"id": ids.ids})
     if names:
-        rows = pa.concat_tables(piece for piece, _ in _kept_of(result, ids, names)).sort_by("id")
+        rows = pa.concat_tables(piece for piece, _ in _kept_of(result, ids, group_of, names)).sort_by("id")
     rows = rows.set_column(0, "id", rows["id"].cast(id_type))
     return rows.add_column(0, group, pa.array(np.full(len(rows), number, np.int32))).replace_schema_metadata()
 
@@ -68,7 +72,7 @@ def counts_by(result: RowReader, numbers: Sequence[int], by: str) -> pa.Table:
 
     ids, group_of = members_of(result, numbers)
     counts: list[pa.Table] = []
-    for piece, places in _kept_of(result, ids, [by]):
+    for piece, places in _kept_of(result, ids, group_of, [by]):
         require_single_values(by, kind := piece[by].type)
         ones = np.ones(len(piece), np.int64)
         counts.append(
@@ -84,14 +88,28 @@ def counts_by(result: RowReader, numbers: Sequence[int], by: str) -> pa.Table:
     return table.set_column(1, "value", table["value"].cast(kind))
 
 
-def _kept_of(result: RowReader, ids: IdSet, names: Sequence[str]) -> Iterator[tuple[pa.Table, np.ndarray]]:
-    """Pieces of the kept columns of `ids`, each with its rows' places among them."""
+def _kept_of(
+    result: RowReader, ids: IdSet, group_of: np.ndarray, names: Sequence[str]
+) -> Iterator[tuple[pa.Table, np.ndarray]]:
+    """Pieces of the kept columns of `ids`, each with its rows' places among them.
+
+    A bot has too many ids to tell every node. But its points lie together, so they are first looked for by their place.
+    """
 
     def among(piece: pa.Table) -> tuple[pa.Table, np.ndarray]:
         positions, places = ids.find(piece["id"].to_numpy())
-        return piece.take(positions), places
+        is_new = is_missing[places]
+        is_missing[places] = False
+        return piece.take(positions[is_new]), places[is_new]
 
-    return in_parallel(among, result.kept(names), 4)
+    is_missing = np.ones(len(ids), bool)
+    if len(ids) > _LOOKED_UP_MAX:
+        some, labels = (array[:: 1 + len(ids) // _SAMPLED_FROM_MAX] for array in (ids.ids, group_of))
+        members = (some[labels == number] for number in np.unique(labels))
+        samples = [own[:: 1 + len(own) // _SAMPLE_MAX] for own in members]
+        yield from in_parallel(among, result.kept_near(names, samples), 4)
+    if is_missing.any() or not len(ids):
+        yield from in_parallel(among, result.kept(names, among=Among("id", ids.ids[is_missing])), 4)
 
 
 def members_of(result: RowReader, numbers: Sequence[int]) -> tuple[IdSet, np.ndarray]:

@@ -95,6 +95,10 @@ class RowReader(Rankable, Protocol):
         """The first `k` of the job's points for each row of `queries`. It needs `has_batches`."""
         raise NotImplementedError
 
+    def kept_near(self, names: Sequence[str], samples: Sequence[np.ndarray]) -> Iterator[pa.Table]:
+        """As `kept`, for the points that lie about as near to one of these sets of ids as its own do. It may leave any out."""
+        return iter(())
+
     def notes_of(self, part: int) -> dict[bytes, bytes]:
         """The key-value metadata of the file that has the part's scores."""
 

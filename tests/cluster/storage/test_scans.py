@@ -108,3 +108,19 @@ def test_late_points_of_several_requests_get_exact_lists_among_ties(rig):
     rig.client.ingest("ties", points)
     found = rig.client.run("ties", "ties", scores=True).score(late)
     assert found["neighbors"].to_pylist() == kestrel.knn(points, queries=late).neighbors.tolist()
+
+
+def test_a_large_bots_cards_are_found_by_its_place_and_its_stragglers_by_their_ids(rig):
+    random, rows, bot = np.random.default_rng(0), 200_000, 34_000
+    vectors = random.normal(size=(rows, 3))
+    vectors[:bot] = 9 + 1e-5 * vectors[:bot]
+    vectors[:3] = 9 + 1e-3 * np.eye(3)  # They list the bot, from a hundred times its width away.
+    table = pa.table({"id": np.arange(rows) * 7919 % 200_003, "vector": list(vectors.astype(np.float32))})
+    table = table.append_column("owner", [np.arange(rows) % 11]).append_column("token", [random.random(rows)])
+    table = table[1:].take(random.permutation(rows - 1))
+    result, export = run_with_export(rig, [table[:90_000], table[90_000:]], ["owner", "token"])
+    before = bytes_sent(rig)
+    members = result.groups(1)
+    assert bytes_sent(rig) - before < 70 * bot
+    assert len(members) == bot - 1 and members == export.groups(1)
+    assert result.groups(by="owner") == export.groups(by="owner")

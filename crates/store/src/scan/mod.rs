@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 use crate::lookup::BlobCursor;
 use crate::{Checksum, Folder, Name, Result};
 use columns::Table;
-use nearest::{Nearest, Search};
+use nearest::{Balls, Nearest, Search};
 
 /// Once the answers have this many bytes, the remaining files are left for another request.
 const ANSWERS_BYTES_MAX: usize = 1 << 20;
@@ -75,6 +75,8 @@ pub enum Scan {
     Pick(Rows),
     /// The nearest points to some queries, in all the shards together. The last answer has them.
     Nearest(Nearest),
+    /// The positions of a shard's points that lie in any of these.
+    Within(Balls),
 }
 
 /// Which rows to pick.
@@ -126,9 +128,6 @@ impl Folder {
 }
 
 fn answer(scan: &Scan, wanted: &FxHashSet<u64>, blob: &BlobCursor) -> ParquetResult<Scanned> {
-    if let Scan::Footer = scan {
-        return Ok(Some(vec![footer(blob)?]));
-    }
     let table = Table::open(blob)?;
     let among = |key| -> ParquetResult<Option<Vec<u32>>> {
         let mut positions = Vec::new();
@@ -140,7 +139,9 @@ fn answer(scan: &Scan, wanted: &FxHashSet<u64>, blob: &BlobCursor) -> ParquetRes
         Ok(has_numbers.then_some(positions))
     };
     let positions = match scan {
-        Scan::Footer | Scan::Nearest(_) => unreachable!("these read no columns here"),
+        Scan::Nearest(_) => unreachable!("it spans the files"),
+        Scan::Footer => return Ok(Some(vec![footer(blob)?])),
+        Scan::Within(balls) => return Ok(Some(vec![Packed::of(&balls.positions_in(blob)?)])),
         &Scan::Numbers(ref key, bucket, buckets) => {
             let mut numbers = Vec::new();
             let has_numbers = table.numbers(key, |_, number| {

@@ -134,6 +134,10 @@ class StoredRows(RowReader):
         """These are read from the batches."""
         return self._batches.kept(names, batches, among)
 
+    def kept_near(self, names: Sequence[str], samples: Sequence[np.ndarray]) -> Iterator[pa.Table]:
+        """Each node finds them in its own shards."""
+        return self._batches.kept_near(names, samples)
+
     def nearest(self, queries: np.ndarray, k: int) -> Nearest:
         """Each node searches its own shards."""
         return self._batches.nearest(queries, k)
