@@ -227,7 +227,7 @@ impl Index {
     /// For each row of `queries`, the positions that [match](Ball::matches) its ball, where `radii` has each
     /// position's own radius. A repeated vector matches once, by its [first copy](Points::first_copy). A query with more than `matches_max` is abandoned. `None` if cancelled.
     ///
-    /// Queries are searched in the order given, so it is faster if near ones come together.
+    /// Many queries are first sorted, where the index is searched by planes. Otherwise it is faster if near ones come together.
     pub fn join(
         &self,
         queries: &[f32],

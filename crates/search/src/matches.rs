@@ -49,6 +49,8 @@ pub struct Omission<'a> {
 pub struct Matches {
     /// As the threads wrote them, which saves a copy.
     pub(crate) batches: Vec<BatchMatches>,
+    /// Each query's place in the order in which they were searched.
+    pub(crate) places: Vec<u32>,
 }
 
 impl Matches {
@@ -56,17 +58,18 @@ impl Matches {
     /// `matches_max`.
     #[inline]
     pub fn row(&self, query: usize) -> Option<(&[u32], &[f64])> {
-        let batch = self.batches.partition_point(|batch| batch.first <= query) - 1;
+        let place = self.places[query] as usize;
+        let batch = self.batches.partition_point(|batch| batch.first <= place) - 1;
         let BatchMatches { first, rows, positions, squared } = &self.batches[batch];
-        let range = rows[query - first].clone()?;
+        let range = rows[place - first].clone()?;
         Some((&positions[range.clone()], &squared[range]))
     }
 }
 
-/// The matches of consecutive queries.
+/// The matches of the queries in consecutive places.
 #[derive(Clone, Debug, Default, PartialEq)]
 pub(crate) struct BatchMatches {
-    /// The number of the first query.
+    /// The place of the first query.
     first: usize,
     /// Each query's part of the other two, or `None` if it overflowed.
     rows: Vec<Option<Range<usize>>>,
@@ -75,7 +78,7 @@ pub(crate) struct BatchMatches {
 }
 
 impl BatchMatches {
-    /// No rows yet, of the queries from `first` on.
+    /// No rows yet, of the queries from place `first` on.
     pub fn starting_at(first: usize) -> Self {
         Self { first, ..Self::default() }
     }

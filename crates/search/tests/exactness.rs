@@ -367,7 +367,18 @@ proptest! {
         let radii = Vec::from_iter(squared.iter().map(|squared| (squared.sqrt() as f32).next_up()));
         let forward = Vec::from_iter(squared.iter().map(|squared| Ball { radius: squared.sqrt(), error: 0.0, reverse_radius_max: 0.0 }));
         let reverse = vec![Ball { radius: -1.0, error: 0.0, reverse_radius_max: f64::INFINITY }; squared.len()];
+        // A point's radius and its query's error make up the distance in many proportions.
+        let shorter = Vec::from_iter(radii.iter().zip([0.97, 0.9, 0.8, 0.6, 0.3].iter().cycle()).map(|(radius, share)| radius * share));
+        let error = |(squared, &radius): (&f64, &f32)| squared.sqrt() - f64::from(radius);
+        let rough = Vec::from_iter(squared.iter().zip(&shorter).map(|both| Ball { error: error(both), ..reverse[0] }));
+        let omitted = Vec::from_iter((0..12_000).step_by(3));
+        let omissions = [Omission { queries: 5000..9000, positions: &omitted }];
         for (kernel, index) in &indexes {
+            let masked = index.join_omitting(&queries, &rough, &shorter, &omissions, 9, &|| false).unwrap();
+            for row in 0..points.len() {
+                let is_omitted = omissions[0].queries.contains(&row) && row % 3 == 0;
+                prop_assert_eq!(masked.row(row).unwrap().0.contains(&(row as u32)), !is_omitted, "{:?}: {}", kernel, row);
+            }
             let lists = index.neighbours_of(&queries, &squared, 9, &|| false).unwrap();
             let matches = [&forward, &reverse].map(|balls| index.join(&queries, balls, &radii, 9, &|| false).unwrap());
             for row in 0..points.len() {

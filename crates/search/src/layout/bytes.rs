@@ -14,10 +14,12 @@
 //! Halving `|p|²` needs all its bits, so `f` keeps it below 2¹⁶.
 //!
 //! Where points have radii of their own, a point of radius `ρ` must also pass within `ρ + ε`, where `ε` is what
-//! the query adds, rounding included. With `R` the group's longest radius, `(ρ + ε)² ≤ ρ² + E` for
-//! `E = ε(2R + ε)`, which is the query's alone. So the test is
-//! `⌊|p|²/2⌋ − q·p + ⌊(|q|² − E)/2⌋ ≤ max(⌊(L − E)/2⌋, ⌊ρ²/2⌋)`. Its left side is at least `−E/2 − 1`, so while
+//! the query adds, rounding included. Take any `t > 0`, and let `R` be the group's longest radius. Then
+//! `(ρ + ε)² − (1 + t)ρ² = ε² + ρ(2ε − tρ)`, which is concave in `ρ` and greatest at `ρ = min(ε/t, R)`. Call that value `E`: it is
+//! the query's alone, and `(ρ + ε)² ≤ (1 + t)ρ² + E`. The bound is tight where `ε/ρ` is near `t`. So the test is
+//! `⌊|p|²/2⌋ − q·p + ⌊(|q|² − E)/2⌋ ≤ max(⌊(L − E)/2⌋, ⌊(1 + t)ρ²/2⌋)`. Its left side is at least `−E/2 − 1`, so while
 //! `E` is well under 2¹⁶ a value that should pass cannot have wrapped. A greater `E` passes everything.
+//! No term of the bound cancels another, so floats round it by under a millionth, which the frame's spare half step covers.
 
 use super::LEAF_TILES;
 use crate::simd::{Floats, Ints, LANES, Simd, each_byte, each_half, halves, pair};
@@ -32,6 +34,8 @@ const ERROR_UNITS: f32 = 1024.0;
 const SPAN: f32 = 1.45;
 /// The longest `p` on a narrow kernel, before rounding adds up to 32. It leaves room for longer queries.
 const NARROW_NORM: f32 = 180.0;
+/// What the screen adds to an omitted point's sum: half the square of a reach as long as the bytes' bound.
+const OMITTED_PENALTY: i16 = 4096;
 
 pub(crate) struct ByteFrame {
     /// A word for each word of an image.
@@ -40,6 +44,15 @@ pub(crate) struct ByteFrame {
     factors: [i32; 2],
     /// For each number of leading words less one, the margin of a query that has no error of its own.
     margins: Vec<f32>,
+}
+
+/// What the queries' side of a test knows of the points' own radii.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Radii {
+    /// `R`, in steps.
+    pub longest: f32,
+    /// `t`.
+    pub stretch: f32,
 }
 
 /// Two products of `bound` and twice `bound` must fit an `i16` on a narrow kernel.
@@ -131,7 +144,7 @@ impl ByteFrame {
         spread_limits(simd, limits, wraps)
     }
 
-    /// `⌊(|q|² − E)/2⌋` and `⌊(L − E)/2⌋`, where each query adds `errors` steps to radii of at most `longest`.
+    /// `⌊(|q|² − E)/2⌋` and `⌊(L − E)/2⌋`, where each query adds `errors` steps to the `radii`.
     /// Negative steps mean that the radii do not count, so any `E` is right, and one that cancels them is fastest.
     #[inline(always)]
     pub fn limits_both_ways<S: Simd>(
@@ -140,12 +153,14 @@ impl ByteFrame {
         reaches: Floats,
         margins: Floats,
         norms: Ints,
-        (errors, longest): (Floats, f32),
+        (errors, radii): (Floats, Radii),
     ) -> [Ints; 2] {
         let added = simd.mul_add(errors, simd.splat(self.scale()), margins);
-        let extra =
-            simd.mul_add(added, simd.add(added, simd.splat(2.0 * longest * self.scale())), simd.splat(1.0));
-        let cancelling = simd.splat(-(longest * self.scale()).powi(2).min(32_000.0));
+        let (longest, stretch) = (radii.longest * self.scale(), radii.stretch);
+        let worst = simd.min(simd.mul(added, simd.splat(stretch.recip())), simd.splat(longest));
+        let slope = simd.mul_add(worst, simd.splat(-stretch), simd.add(added, added));
+        let extra = simd.mul_add(worst, slope, simd.mul_add(added, added, simd.splat(1.0)));
+        let cancelling = simd.splat(-((1.0 + stretch) * longest * longest).min(32_000.0));
         let extra = simd.if_above(simd.splat(0.0), errors, cancelling, extra);
         let most = simd.splat(if S::NARROW_SUMS { 65_000.0 } else { 1e9 });
         let (wraps, extra) = (simd.above(extra, most), simd.truncate(simd.min(extra, most)));
@@ -157,14 +172,14 @@ impl ByteFrame {
         ]
     }
 
-    /// `⌊ρ²/2⌋` for a leaf's points, in the order of their sums, given their radii in steps.
+    /// `⌊(1 + t)ρ²/2⌋` for a leaf's points, in the order of their sums, given their radii in steps and `t`.
     #[inline(always)]
-    pub fn limits_of_points<S: Simd>(&self, simd: S, radii: &[Floats]) -> [Ints; LEAF_TILES] {
+    pub fn limits_of_points<S: Simd>(&self, simd: S, radii: &[Floats], stretch: f32) -> [Ints; LEAF_TILES] {
         let mut limits = [Ints::default(); LEAF_TILES];
         for (limits, &radii) in limits.iter_mut().zip(&radii[..LEAF_TILES]) {
-            let radii = simd.mul(radii, simd.splat(self.scale()));
-            *limits =
-                simd.min_ints(simd.halve_ints(simd.truncate(simd.mul(radii, radii))), passing_all(simd));
+            let half =
+                simd.mul(simd.mul(radii, radii), simd.splat((1.0 + stretch) * self.scale().powi(2) / 2.0));
+            *limits = simd.min_ints(simd.truncate(half), passing_all(simd));
         }
         in_order_of_sums::<S>(limits)
     }
@@ -219,6 +234,14 @@ impl ByteFrame {
         ]
     }
 
+    /// The terms that suit radii of about `usual` steps and at most `longest`, to which a query adds about `error` steps.
+    #[inline(always)]
+    pub fn radii(&self, [usual, longest]: [f32; 2], error: f32, width: usize) -> Radii {
+        // A query's own rounding adds about half of the group's margin. Any stretch is right.
+        let added = error + 1.5 * self.margins[width - 1] / self.scale();
+        Radii { longest, stretch: (added / usual.max(1.0)).clamp(0.001, 1.0) }
+    }
+
     /// `L`.
     #[inline(always)]
     fn squared_reaches<S: Simd>(&self, simd: S, reaches: Floats, margins: Floats) -> Ints {
@@ -254,6 +277,19 @@ pub(crate) fn ceilings<S: Simd>(simd: S, kept: [u16; LEAF_TILES]) -> [Ints; LEAF
     in_order_of_sums::<S>(ceilings)
 }
 
+/// What a narrow kernel adds to the sums of a leaf's points, so that those which are not `kept` seldom pass.
+/// A kept point gets nothing, so any penalty is right.
+#[inline(always)]
+pub(crate) fn penalties(kept: [u16; LEAF_TILES]) -> [Ints; 2] {
+    let mut penalties = [[0; LANES]; LEAF_TILES];
+    for (penalties, kept) in penalties.iter_mut().zip(kept) {
+        for (lane, penalty) in penalties.iter_mut().enumerate() {
+            *penalty = if kept & 1 << lane == 0 { OMITTED_PENALTY } else { 0 };
+        }
+    }
+    bytemuck::cast(penalties)
+}
+
 /// A right side that every sum meets.
 #[inline(always)]
 fn passing_all<S: Simd>(simd: S) -> Ints {
@@ -280,15 +316,13 @@ pub(crate) fn two_bytes(tiles: [Ints; 2]) -> Ints {
     narrow(tiles, |word| word & 0xFF | word >> 8 & 0xFF00)
 }
 
-/// 16 bits for each lane of two tiles, in the order that [`Simd::halves_at_most`] undoes.
+/// 16 bits for each lane of two tiles. Each tile takes half of the vector.
 #[inline(always)]
 fn narrow(tiles: [Ints; 2], bits: impl Fn(i32) -> i32) -> Ints {
-    let mut packed = [[[0u16; 8]; 2]; 2];
-    for (half, packed) in packed.iter_mut().enumerate() {
-        for (packed, tile) in packed.iter_mut().zip(&tiles) {
-            for (packed, &word) in packed.iter_mut().zip(&tile.0[8 * half..]) {
-                *packed = bits(word) as u16;
-            }
+    let mut packed = [[0u16; LANES]; 2];
+    for (packed, tile) in packed.iter_mut().zip(&tiles) {
+        for (packed, &word) in packed.iter_mut().zip(&tile.0) {
+            *packed = bits(word) as u16;
         }
     }
     bytemuck::cast(packed)

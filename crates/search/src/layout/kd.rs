@@ -19,6 +19,8 @@ const TRADING_ROWS_MIN: usize = super::partition::WHOLE_MAX;
 const GROUP_NEIGHBOURS: usize = 10;
 const LEAF_NEIGHBOURS: usize = 16;
 const TRADING_PASSES: usize = 2;
+/// Each run of queries trades with this many. That takes 3% off a join, and twice as many take no more.
+const RUN_NEIGHBOURS: usize = 6;
 /// How often the halves of an oblique cut trade rows.
 const CUT_TRADES: usize = 2;
 /// A direction's length is two to this power.
@@ -56,6 +58,20 @@ pub(super) fn order<S: Simd>(simd: S, leading: &[Leading]) -> (Vec<u32>, bool) {
         cut(simd, leading, leaf, LANES, false);
     }
     (entries.into_iter().map(|entry| row(entry) as u32).collect(), is_oblique)
+}
+
+/// The rows of some queries, in an order in which each `run` of them is compact, and each leaf's worth within that.
+#[inline(always)]
+pub(super) fn order_queries<S: Simd>(simd: S, leading: &[Leading], run: usize) -> Vec<u32> {
+    let mut entries: Vec<i32> = (0..leading.len() as i32).collect();
+    cut(simd, leading, &mut entries, run, true);
+    if entries.len() / run > RUN_NEIGHBOURS {
+        compact(simd, leading, &mut entries, run, RUN_NEIGHBOURS);
+    }
+    for run in entries.chunks_mut(run) {
+        cut(simd, leading, run, LEAF, true);
+    }
+    entries.into_iter().map(|entry| row(entry) as u32).collect()
 }
 
 /// Halves a node again and again, until its parts have `unit` rows, but for the last. Each cut is across an

@@ -102,6 +102,18 @@ pub(crate) fn arrange<S: Simd>(
     arrange_distinct(simd, matrix, &repeats, distinct, Descent { depth: 0, axes: None }, cancelled)
 }
 
+/// An order of one or more queries in which each `run` of them lies close together. It is much quicker to find than an index's.
+pub(crate) fn order_queries<S: Simd>(simd: S, queries: Matrix, run: usize) -> Vec<u32> {
+    let size = queries.len().div_ceil(queries.len().div_ceil(PATCH_MAX));
+    let order = |(number, coords)| {
+        let part = Matrix { coords, ..queries };
+        let order =
+            vectorised!(simd, kd::order_queries(simd, &Frame::around(simd, part).fit(simd, part, None), run));
+        order.into_iter().map(move |row| (number * size) as u32 + row)
+    };
+    queries.coords.par_chunks(size * queries.dim).enumerate().flat_map_iter(order).collect()
+}
+
 /// What a part has from those that it was cut out of.
 #[derive(Clone, Copy)]
 struct Descent<'a> {

@@ -149,8 +149,8 @@ impl<'a> Worker<'a> {
             longest = simd.max(longest, *radii);
         }
         // The radii have their margin already, so the queries' errors stay zero.
-        let reverse = (&probes.errors, longest.0.into_iter().fold(0.0, f32::max));
-        let width = sieve_width::<S>(tiles, probes);
+        let (longest, width) = (longest.0.into_iter().fold(0.0, f32::max), sieve_width::<S>(tiles, probes));
+        let reverse = (&probes.errors, frame.radii([longest; 2], 0.0, width));
         self.sieve.load::<S, true>(
             simd,
             frame,
@@ -162,12 +162,13 @@ impl<'a> Worker<'a> {
         let tags = &self.tags.values()[..entries.len().next_multiple_of(S::QUERIES)];
         for leaf in group * LANES..tiles.leaf_count().min((group + 1) * LANES) {
             let radii = &radii[leaf % LANES * LEAF_TILES..];
-            let (bytes, coarse) = (tiles.bytes::<S>(leaf, width), frame.limits_of_points(simd, radii));
+            let (bytes, coarse) =
+                (tiles.bytes::<S>(leaf, width), frame.limits_of_points(simd, radii, reverse.1.stretch));
             self.sieve.run::<S, true>(simd, bytes, &coarse, tags, bytemuck::cast_slice_mut(&mut self.sieved));
 
             let count = entries.len() * LEAF_TILES;
             for (chunk, masks) in self.sieved[..count.div_ceil(LANES)].iter().enumerate() {
-                for hit in set_bits(simd.having(masks, u16::MAX) & first_lanes(count - chunk * LANES)) {
+                for hit in set_bits(simd.occupied(masks) & first_lanes(count - chunk * LANES)) {
                     let (query, part) = ((chunk * LANES + hit) / LEAF_TILES, hit % LEAF_TILES);
                     if tiles.width >= WIDE_WORDS {
                         self.hits[part].push(query);

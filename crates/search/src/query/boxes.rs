@@ -8,7 +8,7 @@ use super::column::Column;
 use super::probes::Probes;
 use crate::layout::GROUP;
 use crate::patch::{BoxRow, Level, Tiles, box_around, empty_box, widened};
-use crate::simd::{Ints, LANES, Simd, TUNED_DIM, each_half, first_lanes, set_bits, specialised};
+use crate::simd::{Ints, LANES, Simd, each_half, first_lanes, set_bits, specialised};
 
 /// Boxes tested side by side, so that no sum waits for its own last term.
 const TOGETHER: usize = 4;
@@ -22,6 +22,10 @@ pub(super) struct ActiveQueries {
     pub count: usize,
     /// The batch's tiles that they came from, and their lanes there.
     pub tiles: Vec<(usize, u16)>,
+    /// Where each run ends among those, once they are chosen.
+    run_ends: [usize; LANES],
+    /// The runs of which some query was active in the last group.
+    pub last_runs: u16,
     /// These four are as in [`Probes`]. Planes have no use for the limits.
     pub limits: Column,
     pub reaches: Column,
@@ -37,6 +41,8 @@ impl ActiveQueries {
         Self {
             count: 0,
             tiles: Vec::new(),
+            run_ends: [0; LANES],
+            last_runs: 0,
             limits: column(),
             reaches: column(),
             errors: column(),
@@ -46,77 +52,79 @@ impl ActiveQueries {
     }
 
     /// Lists in `tiles` the near queries within their `limits` of box `lane`. Once `enough` of a run are, the rest
-    /// of it is listed untested. Returns a mask of those runs.
+    /// of it is listed untested, as is the whole of each `trusted` run. Returns a mask of those runs.
     #[inline(always)]
     pub fn choose<S: Simd>(
         &mut self,
         simd: S,
         (probes, limits): (&Probes, impl Limits),
         (boxes, lane): (&[BoxRow], usize),
-        enough: u32,
+        (enough, trusted): (u32, u16),
     ) -> u16 {
         self.tiles.resize(probes.near.len(), (0, 0));
         let (mut reached, mut runs, mut start) = (0, 0, 0);
         for (run, &end) in probes.run_ends.iter().enumerate() {
-            let (mut rest, mut count) = (&probes.near[start..end], 0);
-            while let Some(&(tile, near)) = rest.split_off_first() {
+            let (mut rest, mut count) =
+                (&probes.near[start..end], if trusted >> run & 1 == 1 { enough } else { 0 });
+            while count < enough
+                && let Some(&(tile, near)) = rest.split_off_first()
+            {
                 let [gaps] = squared_gaps(simd, &probes.words, tile, boxes, lane);
                 let mask = near & simd.at_most(gaps, limits(probes, tile));
                 self.tiles[reached] = (tile, mask);
                 reached += usize::from(mask != 0);
                 count += mask.count_ones();
-                if count >= enough {
-                    self.tiles[reached..][..rest.len()].copy_from_slice(rest);
-                    (reached, runs) = (reached + rest.len(), runs | 1 << run);
-                    break;
-                }
             }
-            start = end;
+            if count >= enough {
+                self.tiles[reached..][..rest.len()].copy_from_slice(rest);
+                (reached, runs) = (reached + rest.len(), runs | 1 << run);
+            }
+            (start, self.run_ends[run]) = (end, reached);
         }
         self.tiles.truncate(reached);
         runs
     }
 
     /// Becomes the queries in `tiles`, with their first `width` words, and with their limits if those are given.
+    ///
+    /// Each run's tiles are first given to `thin`, which may take lanes out of them. The rest are then copied at once,
+    /// while the words that it read are still in the first cache.
     #[inline(always)]
     pub fn gather<S: Simd, const BOTH_WAYS: bool>(
         &mut self,
         simd: S,
-        probes: &Probes,
-        limits: Option<impl Limits>,
+        (probes, limits): (&Probes, Option<impl Limits>),
         width: usize,
+        thin: impl Fn(usize, &mut [(usize, u16)]),
     ) {
-        let mut count = 0;
-        for &(tile, mask) in &self.tiles {
-            self.queries.append_numbers(simd, count, mask, tile);
-            self.reaches.append(simd, count, mask, probes.reaches.tile(tile));
-            if let Some(limits) = limits {
-                self.limits.append(simd, count, mask, limits(probes, tile));
+        let (mut count, mut kept, mut start, tiles) = (0, 0, 0, &mut self.tiles[..]);
+        for (run, &end) in self.run_ends[..probes.run_ends.len()].iter().enumerate() {
+            thin(run, &mut tiles[start..end]);
+            let first = kept;
+            for at in std::mem::replace(&mut start, end)..end {
+                let (tile, mask) = tiles[at];
+                tiles[kept] = (tile, mask);
+                kept += usize::from(mask != 0);
             }
-            if BOTH_WAYS {
-                self.errors.append(simd, count, mask, probes.errors.tile(tile));
-            }
-            count += mask.count_ones() as usize;
-        }
-        self.count = count;
-        // Spare lanes name the first query, whose row exists.
-        self.queries.append(simd, count, u16::MAX, simd.splat_int(self.queries.get(0)));
-        let all = self.words.len();
-        specialised!(all in [TUNED_DIM / 2], for tile in 0..count.div_ceil(LANES) {
-            for (line, columns) in self.words[..width].chunks_mut(LANES).enumerate() {
-                let mut rows = [&probes.row(0, all)[0]; LANES];
-                for (row, &query) in rows.iter_mut().zip(&self.queries.values()[tile * LANES..][..LANES]) {
-                    *row = &probes.row(query as usize, all)[line];
-                }
-                for (quarter, columns) in (0..4).zip(columns.chunks_mut(4)) {
-                    for (at, words) in simd.transpose_quarter(&rows, quarter).into_iter().enumerate() {
-                        if let Some(column) = columns.get_mut(at) {
-                            column.set_tile(tile, words);
-                        }
+            self.last_runs = self.last_runs & !(1 << run) | u16::from(kept > first) << run;
+            specialised!(width in [6, 7, 8, 9, 10, 11, 12], {
+                let (from, to) = (&probes.words[..width], &mut self.words[..width]);
+                for &(tile, mask) in &tiles[first..kept] {
+                    self.queries.append_numbers(simd, count, mask, tile);
+                    self.reaches.append(simd, count, mask, probes.reaches.tile(tile));
+                    if BOTH_WAYS {
+                        self.errors.append(simd, count, mask, probes.errors.tile(tile));
                     }
+                    Column::append_each(simd, (to, count), mask, (from, tile));
+                    if let Some(limits) = limits {
+                        self.limits.append(simd, count, mask, limits(probes, tile));
+                    }
+                    count += mask.count_ones() as usize;
                 }
-            }
-        });
+            });
+        }
+        self.tiles.truncate(kept);
+        self.count = count;
     }
 
     /// Writes, for each of 16 leaves, a *tag*, which is its number, for each active query within its limit of the leaf's box.

@@ -1,8 +1,8 @@
 //! One integer for each query of a batch, which can be read by the tile or singly.
 
-use bytemuck::Zeroable;
+use bytemuck::{Pod, Zeroable};
 
-use crate::simd::{Ints, LANES, Lanes, Simd};
+use crate::simd::{Ints, LANES, Lanes, Simd, unrolled};
 
 /// The most queries in a batch. A power of two, so that a remainder stands in for a bounds check.
 pub(super) const BATCH_MAX: usize = 8192;
@@ -10,7 +10,8 @@ const TILES_MAX: usize = BATCH_MAX / LANES;
 
 /// The spare tile takes what [`Column::append`] writes past the end, and keeps the same place of
 /// successive columns out of one set of the cache.
-#[derive(Clone, Copy, Zeroable)]
+#[derive(Clone, Copy, Pod, Zeroable)]
+#[repr(transparent)]
 pub(super) struct Column([Ints; TILES_MAX + 1]);
 
 impl Column {
@@ -29,10 +30,10 @@ impl Column {
         self.0[tile % TILES_MAX]
     }
 
-    /// Tiles from `first` on, which is a multiple of `N`.
+    /// `count` tiles' worth of values from any place on. The last of them may be the spare ones.
     #[inline(always)]
-    pub fn tiles<const N: usize>(&self, first: usize) -> &[Ints; N] {
-        &self.0.as_chunks().0[first % TILES_MAX / N]
+    pub fn tiles_from(&self, first: usize, count: usize) -> &[[i32; LANES]] {
+        &self.values()[first..].as_chunks().0[..count]
     }
 
     #[inline(always)]
@@ -45,9 +46,10 @@ impl Column {
         self.values()[index % BATCH_MAX]
     }
 
+    /// The places from `len` on.
     #[inline(always)]
-    pub fn set(&mut self, index: usize, value: i32) {
-        bytemuck::cast_slice_mut(&mut self.0)[index % BATCH_MAX] = value;
+    pub fn rest(&mut self, len: usize) -> &mut [i32] {
+        &mut bytemuck::cast_slice_mut(&mut self.0)[len..]
     }
 
     #[inline(always)]
@@ -56,12 +58,30 @@ impl Column {
     }
 
     /// Writes the lanes in `mask` from `len` on, and anything to the 16 places after them.
+    /// `len` must be under [`BATCH_MAX`].
     #[inline(always)]
     pub fn append<S: Simd>(&mut self, simd: S, len: usize, mask: u16, values: Ints) {
-        simd.compress(mask, values, &mut bytemuck::cast_slice_mut(&mut self.0)[len.min(BATCH_MAX)..]);
+        simd.compress(mask, values, &mut bytemuck::cast_slice_mut(&mut self.0)[len % BATCH_MAX..]);
     }
 
-    /// The same for the numbers of a tile's lanes. `len` must be under [`BATCH_MAX`].
+    /// The same for a tile of each of some columns.
+    #[inline(always)]
+    pub fn append_each<S: Simd>(
+        simd: S,
+        (to, len): (&mut [Self], usize),
+        mask: u16,
+        (from, tile): (&[Self], usize),
+    ) {
+        // Flat slices let the compiler reach every column from one address.
+        let (tiles, values): (&[Ints], &mut [i32]) =
+            (bytemuck::cast_slice(from), bytemuck::cast_slice_mut(to));
+        unrolled!(column in from.len(), {
+            let first = column * (TILES_MAX + 1);
+            simd.compress(mask, tiles[first + tile % TILES_MAX], &mut values[first * LANES + len % BATCH_MAX..]);
+        });
+    }
+
+    /// The same for the numbers of a tile's lanes.
     #[inline(always)]
     pub fn append_numbers<S: Simd>(&mut self, simd: S, len: usize, mask: u16, tile: usize) {
         let out = &mut bytemuck::cast_slice_mut(&mut self.0)[len % BATCH_MAX..];

@@ -13,11 +13,11 @@ use rayon::prelude::*;
 use super::far::{self, Seeker};
 use super::leads::least_squared;
 use super::mask::{GroupMask, Mask, kept_leaves};
-use super::probes::{DISTANCE_MAX, ONE_WAY, Probes, limits_for};
+use super::probes::{DISTANCE_MAX, ONE_WAY, Probes, RUN, limits_for};
 use super::queries::Queries;
 use super::scan::{Scanner, squared_steps};
-use super::{Search, batch_rows};
-use crate::layout::{GROUP, Matrix};
+use super::{Search, batch_rows, with_workers};
+use crate::layout::{GROUP, Matrix, order_queries};
 use crate::matches::BatchMatches;
 use crate::patch::{Patch, REPEATED, Tiles};
 use crate::simd::{Floats, LANES, Simd, TUNED_DIM, prefetch_row, specialised, vectorised};
@@ -27,6 +27,9 @@ use crate::{Ball, Matches, Omission};
 const UNCHECKED_MAX: usize = 256;
 /// Most queries have fewer candidates than this in all.
 const UNCHECKED_USUAL: usize = 32;
+
+/// Fewer queries than this are searched in the order given, as finding their axes would cost more than sorting saves.
+const SORTED_QUERIES_MIN: usize = 2 * RUN;
 
 /// Hits are measured this many at a time without a branch, and their candidates handed out afterwards.
 const HITS_AT_ONCE: usize = 64;
@@ -66,8 +69,8 @@ struct Worker<'a> {
     queries: Queries<'a>,
     probes: Probes,
     scanner: Scanner,
-    /// The number of the batch's first query.
-    first: usize,
+    /// The numbers that the batch's queries have in the call.
+    numbers: &'a [u32],
     /// What the batch omits from the patch in hand.
     mask: Mask,
     rows: Vec<Row>,
@@ -99,23 +102,43 @@ impl<'a> Join<'a> {
 
     /// `None` if cancelled.
     pub fn run<S: Simd>(&self, simd: S, omissions: &[Omission]) -> Option<Matches> {
-        let (rows_max, mut batches, mut end) = (batch_rows(0, self.queries.dim), Vec::new(), 0);
-        let mut cut = |rows: Range<usize>, positions| {
-            // A run's batches are equally long, since a short one is slow for each query.
-            let size = rows.len().div_ceil(rows.len().div_ceil(rows_max).max(1)).max(1);
-            let batch = |first: usize| Omission { queries: first..rows.end.min(first + size), positions };
-            batches.extend(rows.clone().step_by(size).map(batch));
-        };
-        for Omission { queries, positions } in omissions {
+        let (mut sets, mut end) = (Vec::new(), 0);
+        for omission in omissions {
+            let queries = &omission.queries;
             assert!(end <= queries.start && queries.start <= queries.end, "the runs of omissions ascend");
-            cut(end..queries.start, &[][..]);
-            cut(queries.clone(), positions);
+            sets.extend([Omission { queries: end..queries.start, positions: &[] }, omission.clone()]);
             end = queries.end;
         }
-        cut(end..self.balls.len(), &[]);
-        let parts =
-            batches.par_iter().map_init(|| Worker::new(self), |worker, batch| worker.answer(simd, batch));
-        Some(Matches { batches: parts.collect::<Option<_>>()? })
+        sets.push(Omission { queries: end..self.balls.len(), positions: &[] });
+        let order: Vec<u32> =
+            sets.par_iter().flat_map_iter(|set| self.order_of(simd, &set.queries)).collect();
+        let mut places = vec![0; order.len()];
+        order.iter().zip(0..).for_each(|(&query, place)| places[query as usize] = place);
+
+        // A batch names its queries by their places in the order.
+        let (rows_max, mut batches) = (batch_rows(0, self.queries.dim), Vec::new());
+        for Omission { queries, positions } in sets.into_iter().filter(|set| !set.queries.is_empty()) {
+            // A set's batches are about equally long, since a short one is slow for each query.
+            let size =
+                queries.len().div_ceil(queries.len().div_ceil(rows_max)).next_multiple_of(RUN).min(rows_max);
+            let batch = |first: usize| Omission { queries: first..queries.end.min(first + size), positions };
+            batches.extend(queries.clone().step_by(size).map(batch));
+        }
+        let batches =
+            with_workers(&batches, || Worker::new(self), |worker, batch| worker.answer(simd, batch, &order))?;
+        Some(Matches { batches, places })
+    }
+
+    /// Some queries, in the order in which they are best searched.
+    ///
+    /// Consecutive queries share planes, which rule out more the nearer those queries lie to each other.
+    fn order_of<S: Simd>(&self, simd: S, rows: &Range<usize>) -> Vec<u32> {
+        let (Matrix { dim, coords }, first) = (self.queries, rows.start as u32);
+        if rows.len() < SORTED_QUERIES_MIN || !self.search.patches.iter().any(|patch| patch.is_oblique) {
+            return Vec::from_iter(first..rows.end as u32);
+        }
+        let queries = Matrix { dim, coords: &coords[rows.start * dim..rows.end * dim] };
+        order_queries(simd, queries, RUN).into_iter().map(|row| first + row).collect()
     }
 
     /// The longest radius that counts among some positions, or 0.
@@ -175,7 +198,7 @@ impl<'a> Worker<'a> {
             queries: Queries::default(),
             probes: Probes::new(join.queries.dim),
             scanner: Scanner::new(join.queries.dim.div_ceil(2)),
-            first: 0,
+            numbers: &[],
             mask: Mask::NONE,
             rows: Vec::new(),
             found: [[0; HITS_AT_ONCE * LANES]; 2],
@@ -186,9 +209,9 @@ impl<'a> Worker<'a> {
     }
 
     /// The matches of one batch's queries. `None` if cancelled.
-    fn answer<S: Simd>(&mut self, simd: S, batch: &Omission) -> Option<BatchMatches> {
+    fn answer<S: Simd>(&mut self, simd: S, batch: &Omission, order: &'a [u32]) -> Option<BatchMatches> {
         let (join, first, count) = (self.join, batch.queries.start, batch.queries.len());
-        vectorised!(simd, self.load(simd, first, count));
+        vectorised!(simd, self.load(simd, &order[batch.queries.clone()]));
         for patch in vectorised!(simd, self.queries.nearby_patches(simd, join.search.patches)) {
             if (join.search.cancelled)() {
                 return None;
@@ -203,10 +226,14 @@ impl<'a> Worker<'a> {
                     prefetch_row(simd, join.search.points.coords, join.queries.dim, entry & !REPEATED);
                     simd.prefetch(join.radii.as_ptr().wrapping_add((entry & !REPEATED) as usize));
                 }
+                if let Some(&next) = self.numbers.get(query + 4) {
+                    prefetch_row(simd, join.queries.coords, join.queries.dim, next);
+                    simd.prefetch(&join.balls[next as usize]);
+                }
                 let row = &mut self.rows[query];
                 shared.append(&mut row.matches);
                 row.matches = shared;
-                join.check(simd, first + query, row);
+                join.check(simd, self.numbers[query] as usize, row);
                 row.matches.sort_unstable_by_key(|found| found.0);
                 matches.push((!join.overflows(row)).then_some(&row.matches));
                 shared = std::mem::take(&mut row.matches);
@@ -217,16 +244,16 @@ impl<'a> Worker<'a> {
     }
 
     #[inline(always)]
-    fn load<S: Simd>(&mut self, simd: S, first: usize, count: usize) {
-        let (join, rows) = (self.join, (first as u32..(first + count) as u32).collect::<Vec<_>>());
-        self.first = first;
-        self.queries.load(simd, join.queries, &rows);
+    fn load<S: Simd>(&mut self, simd: S, numbers: &'a [u32]) {
+        let (join, count) = (self.join, numbers.len());
+        self.numbers = numbers;
+        self.queries.load(simd, join.queries, numbers);
         self.rows.resize_with(count, || Row {
             unchecked: Vec::with_capacity(UNCHECKED_USUAL),
             matches: Vec::new(),
         });
         self.balls = vec![Default::default(); count.div_ceil(LANES)];
-        for (query, ball) in join.balls[first..][..count].iter().enumerate() {
+        for (query, ball) in numbers.iter().map(|&number| &join.balls[number as usize]).enumerate() {
             let parts = [ball.radius, ball.error, ball.reverse_radius_max];
             for (lanes, part) in self.balls[query / LANES].iter_mut().zip(parts) {
                 lanes.0[query % LANES] = (part.max(0.0) as f32).next_up();
@@ -256,7 +283,7 @@ impl<'a> Worker<'a> {
         }
         self.mask.load(patch, omitted, || patch.tiles(simd, points));
         for &query in &self.probes.far {
-            let (row, query) = (&mut self.rows[query as usize], self.first + query as usize);
+            let (row, query) = (&mut self.rows[query as usize], self.numbers[query as usize] as usize);
             let mut seeker = FarQuery { join, query, reach: join.balls[query].reach(longest), row };
             vectorised!(
                 simd,
@@ -298,16 +325,21 @@ impl<'a> Worker<'a> {
         if kept_leaves(mask) == 0 || !scanner.approach(simd, tiles, (probes, limits), group) {
             return;
         }
+        if let Some(next) = scanner.group_ahead().filter(|_| tiles.is_oblique) {
+            scanner.fetches.add(bytemuck::cast_slice(&radii.tiles[next * GROUP / LANES..][..GROUP / LANES]));
+        }
         let (mut steps, mut longest) = ([simd.splat(0.0); GROUP / LANES], simd.splat(0.0));
         for (steps, &radii) in steps.iter_mut().zip(&radii.tiles[group * GROUP / LANES..]) {
             let radii = simd.if_above(radii, simd.splat(self.radius_max), simd.splat(0.0), radii);
             *steps = probes.ruler.bare_steps(simd, radii);
             longest = simd.max(longest, *steps);
         }
-        let longest = longest.0.into_iter().fold(0.0, f32::max);
+        // Each lane has the longest of 64 radii. Long radii let the most pairs pass, so the least of those counts as usual.
+        let lengths =
+            [longest.0.into_iter().fold(f32::MAX, f32::min), longest.0.into_iter().fold(0.0, f32::max)];
         vectorised!(
             simd,
-            scanner.sieve::<S, true>(simd, tiles, (probes, limits), group, (&steps, longest), mask)
+            scanner.sieve::<S, true>(simd, tiles, (probes, limits), group, (&steps, lengths), mask)
         );
 
         let mut abandoned = Vec::new();
@@ -319,7 +351,7 @@ impl<'a> Worker<'a> {
                 let (query, row) = (query as usize, &mut rows[query as usize]);
                 row.unchecked.push(entry as u32);
                 if row.unchecked.len() >= UNCHECKED_MAX {
-                    vectorised!(simd, join.check(simd, self.first + query, row));
+                    vectorised!(simd, join.check(simd, self.numbers[query] as usize, row));
                     abandoned.extend(join.overflows(row).then_some(query));
                 }
             }
@@ -344,6 +376,7 @@ fn measure<S: Simd>(
     let (width, group, mut count) = (tiles.width, tiles.group(group), 0);
     specialised!(width in [TUNED_DIM / 2], for hit in hits {
         let (query, number) = scanner.hit(hit);
+        probes.prefetch_row(simd, scanner.query_ahead(hit), width);
         let (tile, added) = (group.tile(number, width), simd.splat_int(probes.errors.get(query)).as_floats());
         let own = simd.splat_int(probes.reaches.get(query)).as_floats();
         let limits = limits_for(simd, simd.max(simd.add(radii[number], added), own));

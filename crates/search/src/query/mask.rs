@@ -1,7 +1,7 @@
 //! The vectors of a patch that a batch of a join does not omit.
 //!
 //! An omitted vector stays in its leaf, so nothing is built for an omission. It is left out of the leaf's and the
-//! group's fronts, which then rule out more queries, and it passes neither the screen nor the sieve. A leaf or a group
+//! group's fronts, which then rule out more queries, and it seldom passes the screen or the sieve. A leaf or a group
 //! that has no other vector is skipped.
 
 use crate::layout::LEAF_TILES;

@@ -21,10 +21,12 @@
 //! Patches between which boxes rule out next to nothing are [`partners`], and compared [`both_ways`] instead.
 //! Among wide vectors, a [`product`] of all pairs may take the place of this whole *tree*.
 
+mod block;
 mod both_ways;
 mod boxes;
 mod column;
 mod far;
+mod fetches;
 mod first_limits;
 mod join;
 mod leads;
@@ -35,6 +37,7 @@ mod probes;
 mod product;
 mod queries;
 mod scan;
+mod screen;
 mod seed;
 mod settle;
 mod shortlist;
@@ -151,19 +154,30 @@ impl<'a> Search<'a> {
         batches: &[Batch<'a>],
         answer: impl Fn(&mut Worker<'a>, &Batch<'a>) -> Option<T> + Sync,
     ) -> Option<Vec<T>> {
-        let idle = Mutex::new(Vec::new());
         self.progress.asked.fetch_add(batches.len(), Relaxed);
-        let answer = |batch| {
-            let reused = idle.lock().expect("only pushed to and popped").pop();
-            let mut worker = reused.unwrap_or_else(|| Worker::new(self));
-            let answer = answer(&mut worker, batch)?;
-            self.progress.answered.fetch_add(1, Relaxed);
-            idle.lock().expect("only pushed to and popped").push(worker);
-            Some(answer)
+        let answer = |worker: &mut Box<Worker<'a>>, batch: &Batch<'a>| {
+            answer(worker, batch).inspect(|_| _ = self.progress.answered.fetch_add(1, Relaxed))
         };
-        // Rayon starts threads far apart, so they seldom wait for each other to build a patch's tiles.
-        batches.par_iter().with_max_len(1).map(answer).collect()
+        with_workers(batches, || Worker::new(self), answer)
     }
+}
+
+/// What `answer` gives for each batch. It is lent a worker, of which each thread makes about one. `None` if it ever gives that.
+fn with_workers<B: Sync, W: Send, T: Send>(
+    batches: &[B],
+    new_worker: impl Fn() -> W + Sync,
+    answer: impl Fn(&mut W, &B) -> Option<T> + Sync,
+) -> Option<Vec<T>> {
+    let idle = Mutex::new(Vec::new());
+    let answer = |batch| {
+        let reused = idle.lock().expect("only pushed to and popped").pop();
+        let mut worker = reused.unwrap_or_else(&new_worker);
+        let answer = answer(&mut worker, batch)?;
+        idle.lock().expect("only pushed to and popped").push(worker);
+        Some(answer)
+    };
+    // Rayon starts threads far apart, so they seldom wait for each other to build a patch's tiles.
+    batches.par_iter().with_max_len(1).map(answer).collect()
 }
 
 impl<'a> Worker<'a> {

@@ -8,7 +8,7 @@
 //!     |u| × |p − q|  ≥  u · p − u · q  ≥  (least u · p of the leaf) − u · q.
 //! ```
 //!
-//! Finding that least value costs as much as comparing one query with the whole leaf, so a *block* of 64
+//! Finding that least value costs as much as comparing one query with the whole leaf, so a [block](super::block) of about 64
 //! active queries shares it: `u` runs from the block's mean to the leaf's. The points' own radii are taken off each
 //! `u · p` before the least is found, so one long radius does not widen the whole leaf.
 //!
@@ -17,11 +17,22 @@
 //!
 //! Any `u` is right, and a poor one costs only time. So it is shortened and rounded to bytes, and the points' side
 //! is computed on the bytes that the sieve reads, less their rounding error. That halves its instructions, and
-//! spares fetching the group's tiles. All the dot products are exact. The few roundings that follow are among those
-//! that the frame's margin pays for.
+//! spares fetching the group's tiles. All the dot products are exact.
+//!
+//! Divided by `|u|`, all of these are lengths along `u`. Call the least `u · p / |u|` the *front* `F`, and let the least
+//! `u · p / |u| − radius` be `F − lead`. A point within the query's reach `r`, or within its own radius plus the query's `ε`, then needs
+//!
+//! ```text
+//!     u · q / |u| + max(r, ε + lead)  ≥  F.
+//! ```
+//!
+//! The computed front is strictly less than `F`, so the test may be strict. A zero `u` is given a length of 1, for which
+//! the first inequality still holds. Where the two sides are close, the test has a dozen roundings of lengths under
+//! 2 × 32,100 steps. They are among those that the frame's margin pays for.
 
 use std::ops::Range;
 
+use super::block::{BLOCK_TILES, Block};
 use super::boxes::ActiveQueries;
 use super::column::Column;
 use super::mask::GroupMask;
@@ -32,27 +43,26 @@ use crate::layout::bytes::{
 };
 use crate::patch::Tiles;
 use crate::simd::{
-    Floats, Ints, LANES, Simd, each_half, first_lanes, mean_word, pair, set_bits, specialised, unrolled,
-    vectorised,
+    Floats, Ints, LANES, Simd, TUNED_DIM, each_half, first_lanes, mean_word, pair, set_bits, specialised,
+    unrolled, vectorised,
 };
-
-/// Tiles of active queries in a block.
-const BLOCK_TILES: usize = 4;
 
 /// Sixteen planes at a time, one in each lane: between each run and a group, or between a block and each leaf.
 #[derive(Default)]
 pub(super) struct Planes {
     /// The words of the means of the near queries in each run.
     run_means: Vec<Ints>,
+    block: Block,
     /// The words of `u`.
     directions: Vec<Ints>,
     /// Its rows of bytes, as a query's.
     bytes: Vec<Ints>,
-    /// `|u|` and `−|u|`.
+    /// `|u|`, or 1 if `u` is zero.
     lengths: Floats,
-    backwards: Floats,
-    /// Less than the least `u · p`, and than the least `u · p − |u| × radius`.
-    fronts: [Floats; 2],
+    /// These three are as in [`Plane`].
+    scales: Floats,
+    fronts: Floats,
+    leads: Floats,
     /// For each leaf, what cancels the excess of a sum with such bytes.
     starts: [[Ints; LEAF_TILES]; LANES],
     /// What each point's radius adds to its sum, and the longest radius in steps.
@@ -60,6 +70,32 @@ pub(super) struct Planes {
     longest: f32,
     /// The most that each point's sum counts as. That keeps a point that is omitted out of the fronts.
     ceilings: [[Ints; LEAF_TILES]; LANES],
+}
+
+/// One plane, with its lengths in steps along `u`.
+#[derive(Clone, Copy)]
+struct Plane {
+    /// `1/|u|`.
+    scale: f32,
+    /// Less than the least `u · p / |u|`.
+    front: f32,
+    /// How far the front moves towards the queries when each point's radius is taken off.
+    lead: f32,
+}
+
+impl Plane {
+    /// How far along `u` some queries reach. One that ends at or before the front can match no point behind it.
+    /// It is given each one's `u · q`, and its reach and what it adds to a point's radius, in steps.
+    #[inline(always)]
+    fn ends<S: Simd, const BOTH_WAYS: bool>(
+        self,
+        simd: S,
+        products: Ints,
+        [own, added]: [Floats; 2],
+    ) -> Floats {
+        let reaches = if BOTH_WAYS { simd.max(simd.add(simd.splat(self.lead), added), own) } else { own };
+        simd.mul_add(simd.to_floats(products), simd.splat(self.scale), reaches)
+    }
 }
 
 impl Planes {
@@ -112,17 +148,9 @@ impl Planes {
         }
     }
 
-    /// Takes out of `reached`, which lists tiles of probes and their lanes, those that fall short of the plane
-    /// between their run and the group. Only the given `runs` are tested.
+    /// Finds the plane between each of the given `runs` and the group.
     #[inline(always)]
-    pub fn thin<S: Simd, const BOTH_WAYS: bool>(
-        &mut self,
-        simd: S,
-        (tiles, group): (&Tiles, usize),
-        probes: &Probes,
-        runs: u16,
-        reached: &mut Vec<(usize, u16)>,
-    ) {
+    pub fn face<S: Simd, const BOTH_WAYS: bool>(&mut self, simd: S, tiles: &Tiles, group: usize, runs: u16) {
         for ((direction, &mean), &runs) in
             self.directions.iter_mut().zip(tiles.mean(group)).zip(&self.run_means)
         {
@@ -133,26 +161,33 @@ impl Planes {
             simd,
             self.find_fronts::<S, BOTH_WAYS>(simd, tiles, group, runs, |_| 0..tiles.leaves_in(group))
         );
-        let (mut kept, width) = (0, self.directions.len());
-        specialised!(width in [8, 9, 10, 11, 12], {
+    }
+
+    /// Takes out of `reached`, which lists tiles of one run and their lanes, the lanes that fall short of the run's plane.
+    #[inline(always)]
+    pub fn thin<S: Simd, const BOTH_WAYS: bool>(
+        &self,
+        simd: S,
+        probes: &Probes,
+        run: usize,
+        reached: &mut [(usize, u16)],
+    ) {
+        let (plane, width) = (self.plane(run), self.directions.len());
+        specialised!(width in [6, 7, 8, 9, 10, 11, 12], {
             let (directions, words) = (&self.directions[..width], &probes.words[..width]);
-            for at in 0..reached.len() {
-                let (tile, mut lanes) = reached[at];
-                let run = tile / RUN_TILES % LANES;
-                if runs >> run & 1 == 1 {
-                    let mut sums = [simd.splat_int(0); 2];
-                    unrolled!(word in width, {
-                        let direction = simd.splat_int(directions[word].0[run]);
-                        sums = [sums[1], simd.dot_pairs(sums[0], words[word].tile(tile), direction)];
-                    });
-                    let reaches = [probes.reaches.tile(tile).as_floats(), probes.errors.tile(tile).as_floats()];
-                    lanes &= self.reaching::<S, BOTH_WAYS>(simd, run, simd.add_ints(sums[0], sums[1]), reaches);
-                }
-                reached[kept] = (tile, lanes);
-                kept += usize::from(lanes != 0);
+            // A copy of the leading words can stay in registers.
+            let mut leading = [0; TUNED_DIM / 2];
+            leading.iter_mut().zip(directions).for_each(|(word, direction)| *word = direction.0[run]);
+            for (tile, lanes) in reached {
+                let mut sums = simd.splat_int(0);
+                unrolled!(word in width, {
+                    let direction = *leading.get(word).unwrap_or(&directions[word].0[run]);
+                    sums = simd.dot_pairs(sums, words[word].tile(*tile), simd.splat_int(direction));
+                });
+                let reaches = [probes.reaches.tile(*tile).as_floats(), probes.errors.tile(*tile).as_floats()];
+                *lanes &= simd.above(plane.ends::<S, BOTH_WAYS>(simd, sums, reaches), simd.splat(plane.front));
             }
         });
-        reached.truncate(kept);
     }
 
     /// As [`ActiveQueries::deal`], by a plane between each block and each leaf.
@@ -164,29 +199,16 @@ impl Planes {
         (tiles, group): (&Tiles, usize),
         tags: &mut [Column; LANES],
     ) -> [usize; LANES] {
-        let (mut counts, leaves, width) = ([0; LANES], tiles.leaves_in(group), self.directions.len());
-        for first in (0..active.count.div_ceil(LANES)).step_by(BLOCK_TILES) {
-            let (mut present, mut weights) = ([0; BLOCK_TILES], [Ints::default(); BLOCK_TILES]);
-            let weight = ((1 << 15) / (active.count - first * LANES).min(BLOCK_TILES * LANES) as i32)
-                .min(i16::MAX.into());
-            let mut reaches = [[Floats::default(); 2]; BLOCK_TILES];
-            for part in 0..BLOCK_TILES {
-                let tile = first + part;
-                present[part] = first_lanes(active.count.saturating_sub(tile * LANES));
-                let all = simd.splat_int(pair(weight, weight)).as_floats();
-                weights[part] = simd.select(present[part], all, simd.splat(0.0)).as_ints();
-                reaches[part] = [active.reaches.tile(tile).as_floats(), active.errors.tile(tile).as_floats()];
-            }
-            for ((direction, &means), column) in
-                self.directions.iter_mut().zip(tiles.means(group)).zip(&active.words)
+        let (mut counts, leaves) = ([0; LANES], tiles.leaves_in(group));
+        let mut rest = &active.tiles[..];
+        self.block.start(self.directions.len());
+        while !rest.is_empty() {
+            self.block.advance(simd, active, &mut rest);
+            // The error of the block's mean leaves each difference within 16 bits.
+            for ((direction, &means), &mean) in
+                self.directions.iter_mut().zip(tiles.means(group)).zip(&self.block.mean)
             {
-                let mut shares = simd.splat_int(0);
-                for (&words, &weights) in column.tiles::<BLOCK_TILES>(first).iter().zip(&weights) {
-                    shares = simd.add_pairs(shares, simd.scale_pairs(words, weights));
-                }
-                // Roundings and carries may move the mean by 48 steps, which leaves each difference within 16 bits.
-                let block = shares.0.into_iter().fold(0, |sum: i32, word| sum.wrapping_add(word));
-                *direction = each_half(means, simd.splat_int(block), i16::wrapping_sub);
+                *direction = each_half(means, simd.splat_int(mean), i16::wrapping_sub);
             }
             vectorised!(simd, self.shorten(simd));
             vectorised!(
@@ -194,43 +216,51 @@ impl Planes {
                 self.find_fronts::<S, BOTH_WAYS>(simd, tiles, group, first_lanes(leaves), |leaf| leaf..leaf
                     + 1)
             );
-            specialised!(width in [8, 9, 10, 11, 12], {
-                let (directions, words) = (&self.directions[..width], &active.words[..width]);
-                for (leaf, (tags, count)) in tags.iter_mut().zip(&mut counts).enumerate().take(leaves) {
-                    let mut sums = [simd.splat_int(0); BLOCK_TILES];
-                    unrolled!(word in width, {
-                        let direction = simd.splat_int(directions[word].0[leaf]);
-                        for (sum, &words) in sums.iter_mut().zip(words[word].tiles::<BLOCK_TILES>(first)) {
-                            *sum = simd.dot_pairs(*sum, words, direction);
-                        }
-                    });
-                    for part in 0..BLOCK_TILES {
-                        let mask = present[part] & self.reaching::<S, BOTH_WAYS>(simd, leaf, sums[part], reaches[part]);
-                        tags.append_numbers(simd, *count, mask, first + part);
-                        *count += mask.count_ones() as usize;
-                    }
+            let lists = (&mut tags[..leaves], &mut counts);
+            vectorised!(
+                simd,
+                match self.block.count.div_ceil(LANES) {
+                    1 => self.deal_block::<S, BOTH_WAYS, 1>(simd, lists),
+                    2 => self.deal_block::<S, BOTH_WAYS, 2>(simd, lists),
+                    3 => self.deal_block::<S, BOTH_WAYS, 3>(simd, lists),
+                    4 => self.deal_block::<S, BOTH_WAYS, 4>(simd, lists),
+                    5 => self.deal_block::<S, BOTH_WAYS, 5>(simd, lists),
+                    _ => self.deal_block::<S, BOTH_WAYS, BLOCK_TILES>(simd, lists),
                 }
-            });
+            );
         }
         counts
     }
 
-    /// Which of a tile of queries reach a plane, given each one's `u · q`, and its reach and what it
-    /// adds to a point's radius, in steps.
+    /// Appends to each leaf's tags the queries of the block that reach its plane. The block has `N` tiles.
     #[inline(always)]
-    fn reaching<S: Simd, const BOTH_WAYS: bool>(
+    fn deal_block<S: Simd, const BOTH_WAYS: bool, const N: usize>(
         &self,
         simd: S,
-        plane: usize,
-        products: Ints,
-        reaches: [Floats; 2],
-    ) -> u16 {
-        let backwards = simd.splat(self.backwards.0[plane]);
-        let mut least = simd.mul_add(reaches[0], backwards, simd.splat(self.fronts[0].0[plane]));
-        if BOTH_WAYS {
-            least = simd.min(least, simd.mul_add(reaches[1], backwards, simd.splat(self.fronts[1].0[plane])));
+        (tags, counts): (&mut [Column], &mut [usize; LANES]),
+    ) {
+        let Block { first, ref words, ref reaches, .. } = self.block;
+        let (directions, words) = (&self.directions[..], &words[..self.directions.len()]);
+        for (leaf, (tags, count)) in tags.iter_mut().zip(counts).enumerate() {
+            let mut sums = [simd.splat_int(0); N];
+            unrolled!(word in directions.len(), {
+                let direction = simd.splat_int(directions[word].0[leaf]);
+                for (sum, &words) in sums.iter_mut().zip(&words[word]) {
+                    *sum = simd.dot_pairs(*sum, words, direction);
+                }
+            });
+            let (plane, mut ends) = (self.plane(leaf), [Floats::default(); N]);
+            for part in 0..N {
+                ends[part] =
+                    plane.ends::<S, BOTH_WAYS>(simd, sums[part], [reaches[0][part], reaches[1][part]]);
+            }
+            *count += simd.list_above(ends, plane.front, first as i32, tags.rest(*count));
         }
-        simd.above(simd.to_floats(products), least)
+    }
+
+    #[inline(always)]
+    fn plane(&self, lane: usize) -> Plane {
+        Plane { scale: self.scales.0[lane], front: self.fronts.0[lane], lead: self.leads.0[lane] }
     }
 
     /// Shortens the directions to bytes.
@@ -249,8 +279,8 @@ impl Planes {
             *direction = simd.scale_pairs(*direction, factors);
             norms = simd.dot_pairs(norms, *direction, *direction);
         }
-        self.lengths = simd.root(simd.to_floats(norms));
-        self.backwards = simd.sub(simd.splat(0.0), self.lengths);
+        self.lengths = simd.root(simd.max(simd.to_floats(norms), simd.splat(1.0)));
+        self.scales = simd.div(simd.splat(1.0), self.lengths);
         for (bytes, words) in self.bytes.iter_mut().zip(self.directions.chunks(words_in_row::<S>())) {
             *bytes = query_bytes::<S>([words[0], words.get(1).copied().unwrap_or_default()]);
         }
@@ -269,7 +299,7 @@ impl Planes {
         // The greatest `−u · p` in bytes: a plane to each vector, and once transposed a plane to each lane.
         let mut greatest = [[Floats::default(); LANES]; 2];
         let (rows, vectors) = (self.bytes.len(), if S::NARROW_SUMS { 2 } else { LEAF_TILES });
-        specialised!(rows in [4, 5, 6, 8, 9, 10, 11, 12], for plane in set_bits(planes) {
+        specialised!(rows in [4, 5, 6, 7, 8, 9, 10, 11, 12], for plane in set_bits(planes) {
             let mut most = [simd.splat_int(if S::NARROW_SUMS { pair(-32768, -32768) } else { i32::MIN }); 2];
             for leaf in leaves(plane) {
                 let bytes = &tiles.bytes::<S>(group * LANES + leaf, self.directions.len())[..rows * vectors];
@@ -296,7 +326,11 @@ impl Planes {
             greatest_sums(simd, &greatest[0]),
             if BOTH_WAYS { greatest_sums(simd, &greatest[1]) } else { Floats::default() },
         ];
-        self.fronts =
+        let [plain, with_radii] =
             tiles.byte_frame(group).fronts(simd, &self.directions, self.lengths, most, self.longest);
+        self.fronts = simd.mul(plain, self.scales);
+        if BOTH_WAYS {
+            self.leads = simd.mul(simd.sub(plain, with_radii), self.scales);
+        }
     }
 }

@@ -17,6 +17,7 @@ const SLACK: f32 = 1.001;
 
 /// Tiles of a batch in a *run*, which shares one plane against a whole group. A batch has a run for each lane.
 pub(super) const RUN_TILES: usize = BATCH_MAX / LANES / LANES;
+pub(super) const RUN: usize = RUN_TILES * LANES;
 
 /// From this many words on, a tile of points is *wide*: it is measured in more chains, and for several queries at once.
 pub(super) const WIDE_WORDS: usize = 32;
@@ -201,6 +202,10 @@ impl Probes {
                     if near == 0 {
                         break;
                     }
+                    // The batch's vectors outgrow the cache, and the next tile is most likely tested too.
+                    for column in balls.tiles.iter().skip((tile + 1) * dim + block * AXES_BLOCK).take(AXES_BLOCK) {
+                        simd.prefetch(column);
+                    }
                     frame.turn::<S, true>(simd, centred, block, &mut self.image);
                     for (&[low, high], &column) in extents.iter().zip(&self.image[block * AXES_BLOCK..]) {
                         let gap = simd.sub(column, simd.min(simd.max(column, simd.splat(low)), simd.splat(high)));
@@ -220,8 +225,13 @@ impl Probes {
 
     /// A query's words, padded to whole vectors.
     #[inline(always)]
-    pub fn row(&self, query: usize, width: usize) -> &[Ints] {
+    fn row(&self, query: usize, width: usize) -> &[Ints] {
         &self.rows[query * width.div_ceil(LANES)..][..width.div_ceil(LANES)]
+    }
+
+    #[inline(always)]
+    pub fn prefetch_row<S: Simd>(&self, simd: S, query: usize, width: usize) {
+        simd.prefetch(self.rows.as_ptr().wrapping_add(query * width.div_ceil(LANES)));
     }
 
     /// The same without the padding.

@@ -9,27 +9,35 @@ use std::ops::Range;
 
 use super::boxes::{ActiveQueries, Limits, nearest_groups};
 use super::column::{BATCH_MAX, Column};
+use super::fetches::Fetches;
 use super::mask::{GroupMask, WHOLE_GROUP, kept_leaves};
 use super::planes::Planes;
 use super::probes::{Probes, WIDE_WORDS};
+use super::screen::Screen;
 use super::shortlist::Shortlists;
 use super::sieve::Sieve;
 use crate::layout::LEAF_TILES;
 use crate::layout::bytes::words_in_row;
 use crate::patch::{Level, Tile, Tiles};
-use crate::simd::{Floats, Ints, LANES, Simd, TUNED_DIM, first_lanes, set_bits, specialised, vectorised};
+use crate::simd::{
+    Floats, Ints, LANES, Simd, TUNED_DIM, as_sieved, first_lanes, set_bits, specialised, vectorised,
+};
 
 /// Box tests skip trailing words in which leaves lie apart by less than this share of a squared reach.
 const BOX_TAIL: f32 = 0.06;
 /// The sieve skips trailing words whose mean squared norm is under this share of a squared reach.
 const SIEVE_TAIL: f32 = 0.04;
-/// The screen reads fewer words while it passes under the first share of its queries in vain, and more while over
-/// the second. A word less saves about a twelfth of a sieve, and about doubles that share.
-const SCREEN_WASTE: [f32; 2] = [0.04, 0.12];
+/// The screen reads fewer words while it passes fewer tiles in vain than the first of these for each query, and more while over
+/// the second. A word less saves about a quarter of what it costs to sieve a tile, and about doubles that number.
+const SCREEN_WASTE: [f32; 2] = [0.05, 0.16];
 /// In an oblique patch, a run is tested by a plane once this many of its queries have reached a group's box.
 const QUERIES_WORTH_A_PLANE: u32 = 16;
 /// Until one of them has this many finds, a tile of queries keeps its limits to the end of the patch.
 const FINDS_WORTH_ABSORBING: usize = 8;
+
+/// What a query needs to measure a hit is prefetched this many hits earlier.
+const HITS_AHEAD: usize = 8;
+const GROUP_TILES: usize = LANES * LEAF_TILES;
 
 /// A wide tile does not stay in the first cache, so it is measured for this many queries at once. They fill AVX2's registers.
 pub(super) const QUERIES_AT_ONCE: usize = 6;
@@ -41,11 +49,15 @@ pub(super) struct Scanner {
     /// The runs that a plane will test against the group in hand.
     runs: u16,
     sieve: Sieve,
+    screen: Screen,
+    /// What the hits in the group in hand will read, and the next group.
+    pub fetches: Fetches,
     /// For each leaf of the group in hand, the active queries that may reach it.
     tags: Box<[Column; LANES]>,
     /// For each tag of the leaf in hand and each tile, the lanes that passed the sieve.
     sieved: Vec<[u16; LANES]>,
-    /// The masks of the whole group that were not empty, numbered as if every leaf had [`BATCH_MAX`] tags.
+    /// The masks of the whole group that were not empty, numbered as if every leaf had [`BATCH_MAX`] tags. Once the
+    /// group is sieved, they are as [`Scanner::hit`] reads them.
     hits: Vec<i32>,
     /// How many of `hits` belong to the group in hand.
     pub hit_count: usize,
@@ -74,6 +86,8 @@ impl Scanner {
             planes: Planes::default(),
             runs: 0,
             sieve: Sieve::new(width),
+            screen: Screen::default(),
+            fetches: Fetches::default(),
             tags: bytemuck::zeroed_box(),
             sieved: vec![[0; LANES]; BATCH_MAX * LEAF_TILES / LANES],
             hits: Vec::new(),
@@ -90,7 +104,7 @@ impl Scanner {
     pub fn enter<S: Simd>(&mut self, simd: S, tiles: &Tiles, probes: &Probes) {
         let sieve = sieve_width::<S>(tiles, probes);
         let boxes = tiles.box_width_leaving(BOX_TAIL * probes.typical_limit() as f32).min(sieve);
-        (self.widths, self.leaves_sieved) = (Widths { boxes, sieve }, 0);
+        (self.widths, self.leaves_sieved, self.runs) = (Widths { boxes, sieve }, 0, 0);
         self.groups = vectorised!(simd, nearest_groups(simd, tiles, probes, boxes));
         self.groups.reverse();
         if tiles.is_oblique && !self.groups.is_empty() {
@@ -103,6 +117,11 @@ impl Scanner {
         self.groups.pop()
     }
 
+    /// The group that [`Scanner::next_group`] will give.
+    pub fn group_ahead(&self) -> Option<usize> {
+        self.groups.last().copied()
+    }
+
     /// Starts on a group. Returns whether any probe may reach its box.
     pub fn approach<S: Simd>(
         &mut self,
@@ -113,7 +132,10 @@ impl Scanner {
     ) -> bool {
         let boxes = &tiles.boxes(Level::Group, group / LANES).0[..self.widths.boxes];
         let enough = if tiles.is_oblique { QUERIES_WORTH_A_PLANE } else { u32::MAX };
-        self.runs = vectorised!(simd, self.active.choose(simd, probes, (boxes, group % LANES), enough));
+        // A run that got past the last group's plane will nearly always reach this one's box.
+        let trusted = self.runs & self.active.last_runs;
+        self.runs =
+            vectorised!(simd, self.active.choose(simd, probes, (boxes, group % LANES), (enough, trusted)));
         !self.active.tiles.is_empty()
     }
 
@@ -121,9 +143,13 @@ impl Scanner {
     #[inline(always)]
     pub fn hit(&self, number: usize) -> (usize, usize) {
         let hit = self.hits[number] as u32 as usize;
-        let (place, part) = (hit / LEAF_TILES, hit % LEAF_TILES);
-        let tag = self.tags[place / BATCH_MAX % LANES].get(place);
-        (self.active.queries.get(tag as usize) as usize, place / BATCH_MAX % LANES * LEAF_TILES + part)
+        (hit / GROUP_TILES, hit % GROUP_TILES)
+    }
+
+    /// The query of a hit that comes a little after this one, so that there is time to fetch what it needs.
+    #[inline(always)]
+    pub fn query_ahead(&self, number: usize) -> usize {
+        self.hit((number + HITS_AHEAD).min(self.hit_count - 1)).0
     }
 
     /// Offers the shortlists every point of a patch that may be within reach.
@@ -146,7 +172,7 @@ impl Scanner {
                     tiles,
                     (probes, Probes::limits_of),
                     group,
-                    (&[], 0.0),
+                    (&[], [0.0; 2]),
                     &WHOLE_GROUP
                 )
             );
@@ -174,7 +200,7 @@ impl Scanner {
     }
 
     /// Lists the *hits* in the group last approached: the pairs of a query and a tile with a point past the
-    /// sieve. If `BOTH_WAYS`, it is given the radii of the group's points in steps, and the longest of them.
+    /// sieve. If `BOTH_WAYS`, it is given the radii of the group's points in steps, a usual one and the longest.
     /// It may then leave out hits on the points that `mask` omits.
     #[inline(always)]
     pub fn sieve<S: Simd, const BOTH_WAYS: bool>(
@@ -183,7 +209,7 @@ impl Scanner {
         tiles: &Tiles,
         (probes, limits): (&Probes, impl Limits),
         group: usize,
-        (radii, longest): (&[Floats], f32),
+        (radii, [usual, longest]): (&[Floats], [f32; 2]),
         mask: &GroupMask,
     ) {
         let ((boxes, present), widths, mut hits) = (tiles.boxes(Level::Leaf, group), self.widths, 0);
@@ -192,15 +218,15 @@ impl Scanner {
         let by_planes = *runs != 0;
         if by_planes {
             vectorised!(simd, planes.load::<S, BOTH_WAYS>(simd, tiles, group, (radii, longest), mask));
-            vectorised!(
-                simd,
-                planes.thin::<S, BOTH_WAYS>(simd, (tiles, group), probes, *runs, &mut active.tiles)
-            );
+            vectorised!(simd, planes.face::<S, BOTH_WAYS>(simd, tiles, group, *runs));
         }
-        vectorised!(
-            simd,
-            active.gather::<S, BOTH_WAYS>(simd, probes, Some(limits).filter(|_| !by_planes), widths.sieve)
-        );
+        let thin = |run: usize, reached: &mut [(usize, u16)]| {
+            if *runs >> run & 1 == 1 {
+                vectorised!(simd, planes.thin::<S, BOTH_WAYS>(simd, probes, run, reached));
+            }
+        };
+        let limits = Some(limits).filter(|_| !by_planes);
+        vectorised!(simd, active.gather::<S, BOTH_WAYS>(simd, (probes, limits), widths.sieve, thin));
         let counts = if by_planes {
             vectorised!(simd, planes.deal::<S, BOTH_WAYS>(simd, active, (tiles, group), tags))
         } else {
@@ -209,7 +235,7 @@ impl Scanner {
         self.hit_count = 0;
         let reached = (0..LANES).fold(0, |mask, leaf| mask | u16::from(counts[leaf] > 0) << leaf) & present;
         if reached == 0 {
-            return;
+            return self.fetches.flush(simd);
         }
         let bytes = |leaf: usize| tiles.bytes::<S>(group * LANES + leaf, widths.sieve);
         // Planes have just read all of this group's bytes, and will most likely read all of the next one's.
@@ -221,6 +247,10 @@ impl Scanner {
         prefetch(simd, ahead.next().map_or(&[], bytes_ahead));
         let (ActiveQueries { words, reaches, errors, count, .. }, frame) =
             (&self.active, tiles.byte_frame(group));
+        let reverse = match BOTH_WAYS {
+            true => frame.radii([usual, longest], usual_error(errors, *count), widths.sieve),
+            false => Default::default(),
+        };
         // A screen that leaves out one word saves less than it costs.
         let screens = S::NARROW_SUMS && by_planes;
         let screen =
@@ -232,60 +262,79 @@ impl Scanner {
                 frame,
                 (&words[..widths.sieve], screen),
                 reaches,
-                (errors, longest),
+                (errors, reverse),
                 *count
             )
         );
 
         let (sieved, mut kept) = (set_bits(reached).map(|leaf| counts[leaf]).sum::<usize>(), 0);
         self.leaves_sieved += sieved;
+        let is_screened = S::NARROW_SUMS && screen > 0;
+        if is_screened {
+            self.fetches.add(tiles.means(next));
+            ahead.by_ref().for_each(|leaf| self.fetches.add(bytes_ahead(leaf)));
+        }
         for leaf in set_bits(reached) {
             prefetch(simd, ahead.next().map_or(&[], bytes_ahead));
             let own_limits = if BOTH_WAYS {
-                frame.limits_of_points(simd, &radii[leaf * LEAF_TILES..])
+                frame.limits_of_points(simd, &radii[leaf * LEAF_TILES..], reverse.stretch)
             } else {
                 Default::default()
             };
-            let (tags, mut count) = (&mut self.tags[leaf], counts[leaf]);
-            if S::NARROW_SUMS && screen > 0 {
+            let (tags, count) = (&self.tags[leaf], counts[leaf]);
+            let parts = if is_screened {
                 let points = (bytes(leaf), &own_limits, mask[leaf]);
-                count = match BOTH_WAYS && mask[leaf] != WHOLE_GROUP[leaf] {
-                    true => self.sieve.screen::<S, true, true>(simd, points, tags, count),
-                    false => self.sieve.screen::<S, BOTH_WAYS, false>(simd, points, tags, count),
-                };
-                kept += count;
-            }
-            if count == 0 {
-                continue;
-            }
-            // Whatever follows the tags will do as padding: its masks are ignored.
-            let tags = &tags.values()[..count.next_multiple_of(S::QUERIES)];
-            self.sieve.run::<S, BOTH_WAYS>(
-                simd,
-                bytes(leaf),
-                &own_limits,
-                tags,
-                bytemuck::cast_slice_mut(&mut self.sieved),
-            );
-            if BOTH_WAYS && mask[leaf] != WHOLE_GROUP[leaf] {
-                let sieved: &mut [[u16; LEAF_TILES]] = bytemuck::cast_slice_mut(&mut self.sieved);
-                for passed in &mut sieved[..count] {
-                    *passed = bytemuck::cast(
-                        bytemuck::cast::<_, u64>(*passed) & bytemuck::cast::<_, u64>(mask[leaf]),
-                    );
+                let passed = self.screen.run::<S, BOTH_WAYS>(
+                    simd,
+                    &self.sieve,
+                    points,
+                    (tags, count),
+                    &mut self.fetches,
+                );
+                kept += passed;
+                vectorised!(simd, self.list_screened_hits(simd, leaf, passed, &mut hits))
+            } else {
+                let mask: u64 = bytemuck::cast(as_sieved::<S, _>(mask[leaf]));
+                let sieved: &mut [u64] = bytemuck::cast_slice_mut(&mut self.sieved);
+                // Whatever follows the tags will do as padding: its masks are ignored.
+                let tags = &tags.values()[..count.next_multiple_of(S::QUERIES)];
+                self.sieve.run::<S, BOTH_WAYS>(
+                    simd,
+                    bytes(leaf),
+                    &own_limits,
+                    tags,
+                    bytemuck::cast_slice_mut(sieved),
+                );
+                if BOTH_WAYS && mask != u64::MAX {
+                    sieved[..count].iter_mut().for_each(|passed| *passed &= mask);
                 }
-            }
-            for part in set_bits(self.list_hits(simd, leaf, count * LEAF_TILES, &mut hits)) {
-                prefetch(simd, tiles.tile((group * LANES + leaf) * LEAF_TILES + part).lines());
+                self.list_hits(simd, leaf, count * LEAF_TILES, &mut hits)
+            };
+            for part in set_bits(parts) {
+                let lines = tiles.tile((group * LANES + leaf) * LEAF_TILES + part).lines();
+                if is_screened { self.fetches.add(lines) } else { prefetch(simd, lines) }
             }
         }
-        self.hit_count = hits;
+        self.fetches.flush(simd);
+        self.close_hits(hits);
         if screens {
             self.adjust_screen(kept.saturating_sub(hits) as f32 / sieved as f32);
         }
     }
 
-    /// Sets the width of the next group's screen, given the share of queries that this one's passed in vain.
+    /// Makes the first `count` hits name their queries, in place of their tags' places.
+    #[inline(always)]
+    fn close_hits(&mut self, count: usize) {
+        for hit in &mut self.hits[..count] {
+            let (place, part) = (*hit as u32 as usize / LEAF_TILES, *hit as usize % LEAF_TILES);
+            let leaf = place / BATCH_MAX % LANES;
+            let query = self.active.queries.get(self.tags[leaf].get(place) as usize);
+            *hit = query * GROUP_TILES as i32 + (leaf * LEAF_TILES + part) as i32;
+        }
+        self.hit_count = count;
+    }
+
+    /// Sets the width of the next group's screen, given how many tiles this one's passed in vain for each query.
     fn adjust_screen(&mut self, waste: f32) {
         let step = self.widths.sieve.div_ceil(TUNED_DIM / 2);
         if waste < SCREEN_WASTE[0] {
@@ -302,6 +351,19 @@ impl Scanner {
         self.hits.iter_mut().zip(dealt).for_each(|(place, hit)| *place = hit);
     }
 
+    /// Appends the hits of a leaf for which `passed` got past the screen. Returns at least the tiles that they are for.
+    #[inline(always)]
+    fn list_screened_hits<S: Simd>(&mut self, simd: S, leaf: usize, passed: usize, len: &mut usize) -> u8 {
+        self.hits.resize(self.hits.len().max(*len + passed + LANES), 0);
+        let hits = &mut self.hits[*len..];
+        let count = self.screen.list_hits(simd, (leaf * BATCH_MAX * LEAF_TILES) as i32, hits);
+        *len += count;
+        // More hits than these seldom leave a tile out.
+        let few = 2 * LEAF_TILES;
+        let tile = |at: usize| u8::from(at < count) << (hits[at] as usize % LEAF_TILES);
+        if count > few { 0b1111 } else { (0..few).fold(0, |tiles, at| tiles | tile(at)) }
+    }
+
     /// Appends those of a leaf's first `count` masks that are not empty. Returns the tiles that they are for.
     #[inline(always)]
     fn list_hits<S: Simd>(&mut self, simd: S, leaf: usize, count: usize, len: &mut usize) -> u8 {
@@ -310,13 +372,20 @@ impl Scanner {
         }
         let (hits, first, mut any) = (&mut self.hits[..], leaf * BATCH_MAX * LEAF_TILES, 0);
         for (chunk, masks) in self.sieved[..count.div_ceil(LANES)].iter().enumerate() {
-            let hit = simd.having(masks, u16::MAX) & first_lanes(count - chunk * LANES);
+            let hit = simd.occupied(masks) & first_lanes(count - chunk * LANES);
             simd.compress_numbers(hit, (first + chunk * LANES) as i32, &mut hits[*len..]);
             *len += hit.count_ones() as usize;
             any |= hit;
         }
         (any | any >> 4 | any >> 8 | any >> 12) as u8 % 16
     }
+}
+
+/// About the mean of the steps that `count` queries add to the points' radii, among those for which the radii count.
+#[inline(always)]
+fn usual_error(errors: &Column, count: usize) -> f32 {
+    let some: [f32; 8] = std::array::from_fn(|at| f32::from_bits(errors.get(at * count / 8) as u32).max(0.0));
+    some.iter().sum::<f32>() / some.iter().filter(|&&error| error > 0.0).count().max(1) as f32
 }
 
 /// How many leading words the sieve should read.
@@ -424,7 +493,9 @@ fn measure<S: Simd>(
             let (group, mut inbox) = (tiles.group(group), shortlists.inbox());
             let (mut rest, mut full) = (hits.clone(), None);
             for hit in &mut rest {
-                let (query, tile) = scanner.hit(hit);
+                let ((query, tile), ahead) = (scanner.hit(hit), scanner.query_ahead(hit));
+                probes.prefetch_row(simd, ahead, width);
+                inbox.prefetch(simd, ahead);
                 let tile = group.tile(tile, width);
                 let squared = squared_steps(simd, tile, probes, query);
                 let within = simd.at_most(squared, simd.splat_int(probes.limits.get(query)));

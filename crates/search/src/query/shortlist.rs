@@ -21,6 +21,8 @@ use crate::simd::{
 
 /// The places that a query needs free: for a vector of finds, and for the 8 that absorbing may touch after them.
 const ROOM: usize = LANES + 8;
+/// If no query of a tile has more finds left than this, inserting them one by one is quicker than merging eight.
+const FINDS_ABSORBED_SINGLY: i32 = 2;
 
 pub(super) struct Shortlists<'a> {
     points: Matrix<'a>,
@@ -52,6 +54,18 @@ pub(super) struct Inbox<'a> {
 }
 
 impl Inbox<'_> {
+    /// Hints that some finds will soon be added to a query's.
+    #[inline(always)]
+    pub fn prefetch<S: Simd>(&self, simd: S, query: usize) {
+        let free = self
+            .candidates
+            .as_ptr()
+            .wrapping_add(2 * query * self.places + self.lengths[query] as u32 as usize);
+        for offset in [0, LANES / 2, self.places, self.places + LANES / 2] {
+            simd.prefetch(free.wrapping_add(offset));
+        }
+    }
+
     /// Appends the lanes in `mask`, which must be new to the query. Returns whether the query must be
     /// absorbed before any more are added.
     #[inline(always)]
@@ -152,7 +166,8 @@ impl<'a> Shortlists<'a> {
     #[inline(always)]
     pub fn absorb<S: Simd>(&mut self, simd: S, tile: usize, ruler: Ruler) {
         let (places, lengths, mut starts) = (self.places, self.lengths[tile], self.absorbed[tile]);
-        while simd.at_most(lengths, starts) != u16::MAX {
+        let few = simd.splat_int(FINDS_ABSORBED_SINGLY);
+        while simd.at_most(lengths, simd.add_ints(starts, few)) != u16::MAX {
             let values: &mut [f32] =
                 bytemuck::cast_slice_mut(candidates_of(&mut self.candidates, places, tile * LANES));
             let at = |lane: usize| (2 * lane + 1) * places + starts.0[lane] as u32 as usize;
@@ -174,7 +189,29 @@ impl<'a> Shortlists<'a> {
             self.shrink(simd, tile, uppers);
             starts = simd.min_ints(simd.add_ints(starts, simd.splat_int(8)), lengths);
         }
+        while let lanes @ 1.. = !simd.at_most(lengths, starts) {
+            self.absorb_one_each(simd, (tile, lanes), starts, ruler);
+            starts = simd.add_ints(starts, simd.splat_int(1));
+        }
         self.close(simd, tile);
+    }
+
+    /// Absorbs one find, at the given place, for each of some lanes of a tile.
+    #[inline(always)]
+    fn absorb_one_each<S: Simd>(&mut self, simd: S, (tile, lanes): (usize, u16), places: Ints, ruler: Ruler) {
+        let values = candidates_of(&mut self.candidates, self.places, tile * LANES);
+        let at = |lane: usize| (2 * lane + 1) * self.places + places.0[lane] as u32 as usize;
+        let mut squared = Ints::default();
+        set_bits(lanes).for_each(|lane| squared.0[lane] = values[at(lane)]);
+        let [lowers, uppers] = ruler.bounds(simd, simd.to_floats(squared));
+        set_bits(lanes).for_each(|lane| values[at(lane)] = lowers.as_ints().0[lane]);
+        let mut carried = simd.select(lanes, uppers, simd.splat(f32::INFINITY));
+        let uppers = self.uppers[tile * self.depth..][..self.depth].as_flattened_mut();
+        for upper in &mut *uppers {
+            (*upper, carried) = (simd.min(*upper, carried), simd.max(*upper, carried));
+        }
+        let reaches = uppers[self.keep - 1];
+        self.bound(simd, tile, reaches);
     }
 
     #[inline(always)]

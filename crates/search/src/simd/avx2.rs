@@ -9,7 +9,7 @@ use std::arch::asm;
 use std::arch::x86_64::*;
 use std::mem::transmute;
 
-use super::{Floats, Ints, LANES, Simd};
+use super::{Floats, Ints, LANES, Simd, Verdicts, unrolled};
 
 #[derive(Clone, Copy)]
 pub struct Avx2(());
@@ -144,11 +144,14 @@ impl Simd for Avx2 {
     }
 
     #[inline(always)]
-    fn having(self, masks: &[u16; LANES], bits: u16) -> u16 {
+    fn occupied(self, masks: &[u16; LANES]) -> u16 {
         unsafe {
-            let chosen =
-                _mm256_and_si256(_mm256_loadu_si256(masks.as_ptr().cast()), _mm256_set1_epi16(bits as i16));
-            let empty = _mm256_cmpeq_epi16(chosen, _mm256_setzero_si256());
+            let order = _mm_setr_epi8(0, 2, 1, 3, 4, 6, 5, 7, 8, 10, 9, 11, 12, 14, 13, 15);
+            let masks = _mm256_shuffle_epi8(
+                _mm256_loadu_si256(masks.as_ptr().cast()),
+                _mm256_set_m128i(order, order),
+            );
+            let empty = _mm256_cmpeq_epi16(masks, _mm256_setzero_si256());
             let bytes = _mm_packs_epi16(_mm256_castsi256_si128(empty), _mm256_extracti128_si256::<1>(empty));
             !(_mm_movemask_epi8(bytes) as u16)
         }
@@ -161,6 +164,50 @@ impl Simd for Avx2 {
             let above = _mm256_packs_epi16(_mm256_cmpgt_epi16(a[0], b[0]), _mm256_cmpgt_epi16(a[1], b[1]));
             !opaque_mask(_mm256_movemask_epi8(above)) as u32
         }
+    }
+
+    /// A saturating pack gives all ones only for all ones, so each of these packs keeps whether all its sums failed.
+    #[inline(always)]
+    fn judge_tiles(self, sums: [Ints; 2], limits: [Ints; 2]) -> Verdicts {
+        unsafe {
+            let [a, b]: [[__m256i; 4]; 2] = transmute([sums, limits]);
+            let low = _mm256_packs_epi16(_mm256_cmpgt_epi16(a[0], b[0]), _mm256_cmpgt_epi16(a[1], b[1]));
+            let high = _mm256_packs_epi16(_mm256_cmpgt_epi16(a[2], b[2]), _mm256_cmpgt_epi16(a[3], b[3]));
+            transmute(_mm256_packs_epi16(low, high))
+        }
+    }
+
+    #[inline(always)]
+    fn tiles_passing(self, verdicts: &[Verdicts; 4]) -> u16 {
+        unsafe {
+            let [a, b, c, d]: [__m256i; 4] = transmute(*verdicts);
+            let halves = _mm256_packs_epi16(_mm256_packs_epi16(a, b), _mm256_packs_epi16(c, d));
+            let failed = _mm_and_si128(_mm256_castsi256_si128(halves), _mm256_extracti128_si256::<1>(halves));
+            !opaque_mask(_mm_movemask_epi8(_mm_cmpeq_epi8(failed, _mm_set1_epi8(-1)))) as u16
+        }
+    }
+
+    #[inline(always)]
+    fn list_above<const N: usize>(
+        self,
+        values: [Floats; N],
+        limit: f32,
+        first: i32,
+        out: &mut [i32],
+    ) -> usize {
+        let (out, mut count) = (out[..N * LANES].as_mut_ptr(), 0);
+        unsafe {
+            let first = _mm256_set1_epi32(first);
+            unrolled!(half in 2 * N, {
+                let values = transmute::<Floats, [__m256; 2]>(values[half / 2])[half % 2];
+                let mask = _mm256_movemask_ps(_mm256_cmp_ps::<_CMP_GT_OQ>(values, _mm256_set1_ps(limit))) as usize;
+                let lanes = _mm256_cvtepu8_epi32(_mm_loadl_epi64(SET_BITS[mask].as_ptr().cast()));
+                let first = _mm256_add_epi32(first, _mm256_set1_epi32(8 * half as i32));
+                _mm256_storeu_si256(out.add(count).cast(), _mm256_add_epi32(lanes, first));
+                count += mask.count_ones() as usize;
+            });
+        }
+        count
     }
 
     #[inline(always)]
@@ -222,28 +269,6 @@ impl Simd for Avx2 {
                     _mm256_add_epi32(lanes, _mm256_set1_epi32(first)),
                 );
             }
-        }
-    }
-
-    #[inline(always)]
-    fn transpose_quarter(self, rows: &[&Ints; LANES], quarter: usize) -> [Ints; 4] {
-        unsafe {
-            let mut columns = [[_mm256_setzero_si256(); 2]; 4];
-            for half in 0..2 {
-                let mut block = [_mm256_setzero_si256(); 4];
-                for (index, both) in block.iter_mut().enumerate() {
-                    let four = |row: usize| rows[8 * half + row].0[4 * quarter..][..4].as_ptr().cast();
-                    *both = _mm256_loadu2_m128i(four(index + 4), four(index));
-                }
-                let [a, b, c, d] = block;
-                let low = [_mm256_unpacklo_epi32(a, b), _mm256_unpacklo_epi32(c, d)];
-                let high = [_mm256_unpackhi_epi32(a, b), _mm256_unpackhi_epi32(c, d)];
-                for (column, [first, second]) in [(0, low), (2, high)] {
-                    columns[column][half] = _mm256_unpacklo_epi64(first, second);
-                    columns[column + 1][half] = _mm256_unpackhi_epi64(first, second);
-                }
-            }
-            transmute(columns)
         }
     }
 

@@ -139,10 +139,8 @@ impl Simd for Avx512 {
     }
 
     #[inline(always)]
-    fn having(self, masks: &[u16; LANES], bits: u16) -> u16 {
-        unsafe {
-            _mm256_test_epi16_mask(_mm256_loadu_epi16(masks.as_ptr().cast()), _mm256_set1_epi16(bits as i16))
-        }
+    fn occupied(self, masks: &[u16; LANES]) -> u16 {
+        unsafe { _mm256_test_epi16_mask(_mm256_loadu_epi16(masks.as_ptr().cast()), _mm256_set1_epi16(-1)) }
     }
 
     #[inline(always)]
@@ -150,27 +148,6 @@ impl Simd for Avx512 {
         unsafe {
             let a: __m512i = transmute(a);
             _mm512_storeu_epi32(out[..LANES].as_mut_ptr(), _mm512_mask_compress_epi32(a, mask, a));
-        }
-    }
-
-    #[inline(always)]
-    fn transpose_quarter(self, rows: &[&Ints; LANES], quarter: usize) -> [Ints; 4] {
-        unsafe {
-            let mut block = [_mm512_setzero_si512(); 4];
-            for (index, all) in block.iter_mut().enumerate() {
-                let four = |row: usize| rows[index + row].0[4 * quarter..][..4].as_ptr().cast();
-                let low = _mm512_castsi256_si512(_mm256_loadu2_m128i(four(4), four(0)));
-                *all = _mm512_inserti64x4::<1>(low, _mm256_loadu2_m128i(four(12), four(8)));
-            }
-            let [a, b, c, d] = block;
-            let [e, f] = [_mm512_unpacklo_epi32(a, b), _mm512_unpacklo_epi32(c, d)];
-            let [g, h] = [_mm512_unpackhi_epi32(a, b), _mm512_unpackhi_epi32(c, d)];
-            transmute([
-                _mm512_unpacklo_epi64(e, f),
-                _mm512_unpackhi_epi64(e, f),
-                _mm512_unpacklo_epi64(g, h),
-                _mm512_unpackhi_epi64(g, h),
-            ])
         }
     }
 

@@ -50,6 +50,8 @@ const _: () = {
 pub type Floats = Lanes<f32>;
 /// Integers; to the operations named `*_pairs`, each lane is a *word* of two `i16`.
 pub type Ints = Lanes<i32>;
+/// What [`Simd::judge_tiles`] has found, in a form that only its own kernel can read.
+pub type Verdicts = [u64; 4];
 
 #[inline(always)]
 pub(crate) fn pair(low: i32, high: i32) -> i32 {
@@ -112,6 +114,17 @@ pub(crate) fn each_byte(a: Ints, b: Ints, operation: impl Fn(u8, u8) -> u8) -> I
     let (mut a, b): ([u8; 4 * LANES], [u8; 4 * LANES]) = (bytemuck::cast(a.0), bytemuck::cast(b.0));
     a.iter_mut().zip(b).for_each(|(a, b)| *a = operation(*a, b));
     Lanes(bytemuck::cast(a))
+}
+
+/// Masks of tiles, in the order of bits that [`Simd::occupied`] reads.
+#[inline(always)]
+pub(crate) fn as_sieved<S: Simd, const N: usize>(mut masks: [u16; N]) -> [u16; N] {
+    if S::NARROW_SUMS {
+        for bytes in bytemuck::cast_slice_mut::<_, [u8; 4]>(&mut masks) {
+            bytes.swap(1, 2);
+        }
+    }
+    masks
 }
 
 #[inline(always)]
@@ -226,12 +239,6 @@ pub trait Simd: Copy + Send + Sync {
         from_fn(|column| Lanes(from_fn(|row| rows[row].0[column])))
     }
 
-    /// Four of the columns that transposing would give: those from `4 * quarter` on.
-    #[inline(always)]
-    fn transpose_quarter(self, rows: &[&Ints; LANES], quarter: usize) -> [Ints; 4] {
-        from_fn(|column| Lanes(from_fn(|row| rows[row].0[4 * quarter + column])))
-    }
-
     /// The first 8 values of each.
     #[inline(always)]
     fn join(self, low: &[f32], high: &[f32]) -> Floats {
@@ -315,16 +322,32 @@ pub trait Simd: Copy + Send + Sync {
         u32::from_ne_bytes([bits(0), bits(2), bits(1), bits(3)])
     }
 
+    /// Compares the 64 `i16` of a leaf's sums with their limits, for [`Simd::tiles_passing`] to read.
+    /// The bits may differ between kernels.
+    #[inline(always)]
+    fn judge_tiles(self, sums: [Ints; 2], limits: [Ints; 2]) -> Verdicts {
+        let [sums, limits]: [[[i16; LANES]; 4]; 2] = bytemuck::cast([sums, limits]);
+        from_fn(|tile| (0..LANES).fold(false, |any, at| any | (sums[tile][at] <= limits[tile][at])).into())
+    }
+
+    /// A bit for each tile of four leaves in turn, which is set if any of its sums was at most its limit.
+    #[inline(always)]
+    fn tiles_passing(self, verdicts: &[Verdicts; 4]) -> u16 {
+        mask_of(Lanes(from_fn(|lane| verdicts[lane / 4][lane % 4] != 0)))
+    }
+
     /// `counts`, plus one in the lanes where `a < b`.
     #[inline(always)]
     fn count_below(self, counts: Ints, a: Ints, b: Ints) -> Ints {
         self.add_ints(counts, zip(a, b, |a, b| i32::from(a < b)))
     }
 
-    /// The lanes of `masks` that have any of `bits`.
+    /// The masks that are not empty, among 16 that the sieve has written. With [`Simd::NARROW_SUMS`], each two are
+    /// one result of [`Simd::halves_at_most`].
     #[inline(always)]
-    fn having(self, masks: &[u16; LANES], bits: u16) -> u16 {
-        mask_of(Lanes(from_fn(|lane| masks[lane] & bits != 0)))
+    fn occupied(self, masks: &[u16; LANES]) -> u16 {
+        let narrow = |lane: usize| (masks[lane] | masks[lane ^ 1]) & 0xFF << (lane % 2 * 8);
+        mask_of(Lanes(from_fn(|lane| narrow(lane) != 0)))
     }
 
     /// Writes the lanes in `mask` to the start of `out`, and anything to the rest of its first 16.
@@ -339,6 +362,25 @@ pub trait Simd: Copy + Send + Sync {
     #[inline(always)]
     fn compress_numbers(self, mask: u16, first: i32, out: &mut [i32]) {
         self.compress(mask, self.add_ints(Ints::INDICES, self.splat_int(first)), out);
+    }
+
+    /// Numbers the lanes of some vectors from `first` on, writes those that are above `limit` to the start of `out`,
+    /// and counts them. It writes anything to the rest of a place for each lane.
+    #[inline(always)]
+    fn list_above<const N: usize>(
+        self,
+        values: [Floats; N],
+        limit: f32,
+        first: i32,
+        out: &mut [i32],
+    ) -> usize {
+        let mut count = 0;
+        for (first, values) in (first..).step_by(LANES).zip(values) {
+            let mask = self.above(values, self.splat(limit));
+            self.compress_numbers(mask, first, &mut out[count..]);
+            count += mask.count_ones() as usize;
+        }
+        count
     }
 
     /// Words of the low halves of `low` and `high`.

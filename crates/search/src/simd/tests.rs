@@ -24,7 +24,6 @@ fn every_operation<S: Simd>(simd: S, floats: &[Floats; LANES], ints: [Ints; 3], 
     let halves = (
         simd.halves_at_most(words, x),
         [simd.add_pairs(words, x), simd.min_pairs(words, x), simd.max_pairs(words, x)],
-        simd.transpose_quarter(&floats.map(Floats::as_ints).each_ref(), count % 4),
         simd.transpose_halves(from_fn(|row| simd.join(&floats[row].0, &floats[8 + row].0[5..]))),
     );
     let for_plans = [simd.fused(a, b, a), simd.div(a, b), simd.if_above(a, b, floats[2], floats[3])];
@@ -55,7 +54,20 @@ fn every_operation<S: Simd>(simd: S, floats: &[Floats; LANES], ints: [Ints; 3], 
             simd.scale_pairs(words, simd.splat_int(pair((mask >> 1).into(), (mask >> 6).into()))),
         ],
     ];
-    let masks = [simd.above(a, b), simd.at_most(x, y), simd.having(&x.0.map(|x| x as u16), mask & 0x111)];
+    let sieved = as_sieved::<S, _>(x.0.map(|x| x as u16 & mask & 0x111));
+    let masks = [simd.above(a, b), simd.at_most(x, y), simd.occupied(&sieved)];
+    let judged = from_fn(|at| {
+        let sums =
+            [at, at + 4].map(|row| simd.make_pairs(simd.round(floats[row]), simd.round(floats[row + 8])));
+        let limits = simd.add_ints(simd.halve_ints(simd.halve_ints(z)), simd.splat_int(-11_000));
+        simd.judge_tiles(
+            sums,
+            [simd.make_pairs(limits, limits), simd.min_pairs(sums[1], simd.splat_int(pair(-8000, -8000)))],
+        )
+    });
+    let mut listed = [0; 3 * LANES];
+    let above = simd.list_above([a, b, floats[2]], floats[3].0[0], x.0[0], &mut listed);
+    let masks = (masks, simd.tiles_passing(&judged), &listed[..above]);
     let distances = simd.squared_distances(&a.0[..count], from_fn(|row| &floats[row].0[..count]));
     let compressed = [&compressed, &numbers].map(|lanes| &lanes[..mask.count_ones() as usize]);
     format!(
