@@ -141,7 +141,7 @@ pub const SEARCHED_RADII: f64 = 2.4;
 /// The coarsest sketch's typical error is between half of this share of its radius and all of it.
 pub const SKETCH_ERROR_MAX: f64 = 0.22;
 /// The same for a sketch of the mean size. Those near a border are finer (`journal/sketch-precision.md`).
-pub const SKETCH_ERROR_USUAL: f64 = 0.089;
+pub const SKETCH_ERROR_USUAL: f64 = 0.095;
 /// The bytes of sketches that are coded along a spanning tree, as a share of those in any other order (`journal/spanning-trees.md`).
 pub const SKETCH_TREE_SHARE: f64 = 0.92;
 /// The longest support radius follows this quantile of the radii near its border. At 0.9 the exchange sends 4% more.
@@ -397,6 +397,8 @@ pub mod bytes {
     pub const TIE: [f64; 2] = [0.3, 8.0];
     /// Of the scores' fingerprints, k-distances and sightings, for each neighbour in another region.
     pub const SCORING: [f64; 3] = [0.28, 0.21, 0.03];
+    /// The same of the second copy that a cluster stores of those neighbours' owners.
+    pub const OWNER: f64 = 0.14;
 }
 
 /// The cost model's prices. Seconds are CPU seconds of one recent server core, for vectors of 24 dimensions.

@@ -3,17 +3,25 @@
 //! The rows travel in the tree's own order, so naming a parent takes under two bits, where naming any near row would take ten.
 //! `journal/spanning-trees.md` has the measurements.
 
+mod pieces;
 mod span;
 
-use kestrel_search::simd::{LANES, Simd};
+use kestrel_search::simd::{Ints, LANES, Simd, widely};
 
 use crate::adaptive::{NumberReader, NumberWriter};
 use crate::bits::{BitReader, BitWriter};
 use crate::cells::{put_first_row, take_first_row};
 use crate::model::BAND;
 use crate::residuals::{ResidualWriter, read_residuals};
-use span::{ROWS_MAX, span};
+use pieces::cut;
+use span::{ROWS_MAX, span, whitened};
 
+/// Rows change places only among so many. That bounds the memory, and keeps a receiver's batches of searches compact.
+const SHUFFLED_ROWS_MAX: usize = 1 << 15;
+/// The rows whose tree first tells what an edge is like.
+const TRIAL_ROWS: usize = 256;
+/// The most edges of one piece that the next is measured by.
+const EDGES_MAX: usize = 512;
 /// The context of a row's number of copies. Those before it are for its number of children.
 const COPIES: usize = 4;
 
@@ -75,7 +83,7 @@ impl Tree {
     }
 
     /// Arranges and encodes rows that it [`suits`](Self::suits). Returns their bytes, their tree, and their numbers in its order.
-    /// Only rows that come within about a thousand of each other are joined, and only equals that are adjacent are found.
+    /// Only equals that are adjacent are found.
     pub(crate) fn write_cells(dim: usize, mut cells: Vec<i32>) -> (Vec<u8>, Self, Vec<u32>) {
         let (mut starts, count) = (vec![0], cells.len() / dim);
         for row in 1..count {
@@ -86,23 +94,30 @@ impl Tree {
         }
         let (distinct, mut tree, mut order) = (starts.len(), Self::default(), Vec::with_capacity(count));
         starts.push(count as u32);
-        let size = distinct.div_ceil(distinct.div_ceil(ROWS_MAX));
-        // Each piece is measured by the edges of the one before. The first has only its own order to go by.
-        let mut edges = differences(dim, &cells, (1..size).map(|row| [row, row - 1]));
-        for (piece, cells) in cells[..distinct * dim].chunks_mut(size * dim).enumerate() {
-            let joined = compiled_for!(simd, dim => span(simd, dim, cells, &edges));
-            edges = differences(dim, cells, joined.iter().copied());
-            let (before, starts) = (cells.to_vec(), &starts[piece * size..]);
-            for (node, row) in tree.append(joined, starts).into_iter().zip(cells.chunks_exact_mut(dim)) {
-                row.copy_from_slice(&before[node * dim..][..dim]);
-                order.extend(starts[node]..starts[node + 1]);
+        // Each piece is measured by the edges of the one before, and the first by those of a small trial.
+        let trial = &cells[..distinct.min(TRIAL_ROWS) * dim];
+        let mut edges = differences(dim, trial, (1..trial.len() / dim).map(|row| [row, row - 1]));
+        join(dim, trial, &mut edges);
+        let size = distinct.div_ceil(distinct.div_ceil(SHUFFLED_ROWS_MAX));
+        for (nth, cells) in cells[..distinct * dim].chunks_mut(size * dim).enumerate() {
+            let (starts, mut arranged) = (&starts[nth * size..], Vec::with_capacity(size));
+            let whitened = whiten(dim, cells, &edges);
+            for rows in widely(
+                #[inline(always)]
+                || cut(&whitened),
+            ) {
+                let joined = join(dim, &pick(dim, cells, &rows), &mut edges);
+                let copies = |at: usize| starts[rows[at] + 1] - starts[rows[at]];
+                arranged.extend(tree.append(joined, copies).into_iter().map(|at| rows[at]));
             }
+            order.extend(arranged.iter().flat_map(|&row| starts[row]..starts[row + 1]));
+            cells.copy_from_slice(&pick(dim, cells, &arranged));
         }
         (compiled_for!(simd, dim => tree.encode(simd, dim, &cells)), tree, order)
     }
 
-    /// Adds one piece depth first, and returns that order. Its node `n` stands for the rows from `starts[n]` up to the next start.
-    fn append(&mut self, mut joined: Vec<[usize; 2]>, starts: &[u32]) -> Vec<usize> {
+    /// Adds one piece depth first, and returns that order. Each of its nodes stands for so many `rows`.
+    fn append(&mut self, mut joined: Vec<[usize; 2]>, rows: impl Fn(usize) -> u32) -> Vec<usize> {
         let count = joined.len() + 1;
         let mut sizes = vec![1u32; count];
         joined.iter().rev().for_each(|&[row, parent]| sizes[parent] += sizes[row]);
@@ -116,11 +131,7 @@ impl Tree {
         let mut stack = vec![(0, (self.nodes.len() as u32).saturating_sub(1))];
         while let Some((row, parent)) = stack.pop() {
             stack.extend(families[row].iter().map(|&[child, _]| (child, self.nodes.len() as u32)));
-            self.nodes.push(Node {
-                parent,
-                children: families[row].len() as u32,
-                rows: starts[row + 1] - starts[row],
-            });
+            self.nodes.push(Node { parent, children: families[row].len() as u32, rows: rows(row) });
             order.push(row);
         }
         order
@@ -204,6 +215,22 @@ impl Tree {
     }
 }
 
+/// The tree of one piece, as [`span`] gives it. Its `edges` replace those that it was measured by.
+fn join(dim: usize, cells: &[i32], edges: &mut Vec<i32>) -> Vec<[usize; 2]> {
+    let whitened = whiten(dim, cells, edges);
+    let joined = compiled_for!(simd, dim => span(simd, dim, &whitened));
+    *edges = differences(dim, cells, joined.iter().copied().step_by(1 + joined.len() / EDGES_MAX));
+    joined
+}
+
+fn whiten(dim: usize, cells: &[i32], edges: &[i32]) -> Vec<Ints> {
+    compiled_for!(simd, dim => whitened(simd, dim, cells, edges))
+}
+
+fn pick(dim: usize, cells: &[i32], rows: &[usize]) -> Vec<i32> {
+    Vec::from_iter(rows.iter().map(|&row| &cells[row * dim..][..dim])).concat()
+}
+
 /// The first row of each pair, less the second.
 #[inline(always)]
 fn differences(dim: usize, cells: &[i32], pairs: impl ExactSizeIterator<Item = [usize; 2]>) -> Vec<i32> {
@@ -246,8 +273,7 @@ mod tests {
                 cells.extend(Vec::from_iter((0..dim).map(cell)).repeat(1 + (random.bits() % copies) as usize));
             }
             length(dim, &cells);
-            let cells = &cells[..rows.min(ROWS_MAX) * dim];
-            let with = |kernel: Kernel| with_simd!(kernel, simd => vectorised!(simd, span(simd, dim, cells, cells)));
+            let with = |kernel: Kernel| with_simd!(kernel, simd => vectorised!(simd, { let rows = whitened(simd, dim, &cells, &cells); (cut(&rows), span(simd, dim, &rows[..rows.len().min(ROWS_MAX)])) }));
             let trees = Vec::from_iter(Kernel::available().into_iter().map(with));
             prop_assert!(trees.iter().all(|tree| *tree == trees[0]));
         }

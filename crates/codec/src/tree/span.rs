@@ -2,7 +2,7 @@
 //!
 //! Any tree would do, so nothing here bears on exactness. But every processor must find the same one, so distances are whole numbers.
 
-use kestrel_search::simd::{Ints, LANES, Simd};
+use kestrel_search::simd::{Floats, Ints, LANES, Simd};
 
 use crate::model::{BAND, Model};
 
@@ -26,12 +26,18 @@ struct Waiting {
     nearest: Ints,
 }
 
-/// Joins up to [`ROWS_MAX`] rows by Prim's method, starting from the first. `edges` are differences like those that the tree will have.
+/// Joins up to [`ROWS_MAX`] [`whitened`] rows by Prim's method, starting from the first.
 /// Returns each further row with its parent, in the order in which they joined.
 #[inline(always)]
-pub fn span<S: Simd>(simd: S, dim: usize, cells: &[i32], edges: &[i32]) -> Vec<[usize; 2]> {
-    let (count, words) = (cells.len() / dim, dim.div_ceil(2));
-    let mut tiles = whitened(simd, dim, cells, edges);
+pub fn span<S: Simd>(simd: S, dim: usize, whitened: &[Ints]) -> Vec<[usize; 2]> {
+    let (count, words) = (whitened.len(), dim.div_ceil(2));
+    // Each sixteen rows have a vector for each pair of axes.
+    let mut tiles = vec![Ints::default(); count.div_ceil(LANES) * words];
+    for (row, pairs) in whitened.iter().enumerate() {
+        for (column, &pair) in tiles[row / LANES * words..][..words].iter_mut().zip(&pairs.0) {
+            column.0[row % LANES] = pair;
+        }
+    }
     let mut waiting = Vec::with_capacity(count.div_ceil(LANES));
     for tile in tiles.chunks_exact(words) {
         let rows = lanes!(lane => (waiting.len() * LANES + lane) as i32);
@@ -78,10 +84,11 @@ pub fn span<S: Simd>(simd: S, dim: usize, cells: &[i32], edges: &[i32]) -> Vec<[
     joined
 }
 
-/// The rows on axes along which the `edges` are uncorrelated and equally long. Each tile has a vector for each pair of axes.
+/// The rows on axes along which the `edges` are uncorrelated and equally long, with a pair of axes in each lane.
+/// Those are differences like the ones that a tree will have.
 #[inline(always)]
-fn whitened<S: Simd>(simd: S, dim: usize, cells: &[i32], edges: &[i32]) -> Vec<Ints> {
-    let (mut model, mut tiles) = (Model::fitted(simd, dim, edges), Vec::new());
+pub fn whitened<S: Simd>(simd: S, dim: usize, cells: &[i32], edges: &[i32]) -> Vec<Ints> {
+    let (mut model, mut whitened) = (Model::fitted(simd, dim, edges), Vec::with_capacity(cells.len() / dim));
     for rows in cells.chunks(LANES * dim) {
         let mut columns = [Ints::default(); BAND];
         for (lane, row) in (0..LANES).zip(rows.chunks_exact(dim)) {
@@ -90,11 +97,13 @@ fn whitened<S: Simd>(simd: S, dim: usize, cells: &[i32], edges: &[i32]) -> Vec<I
             }
         }
         model.whiten(simd, &mut columns[..dim], STEPS_PER_DEVIATION);
-        for [low, high] in &columns.as_chunks().0[..dim.div_ceil(2)] {
+        let mut pairs = [Floats::default(); LANES];
+        for (pairs, [low, high]) in pairs.iter_mut().zip(columns.as_chunks().0) {
             const SPARE: u32 = i32::BITS - COORDINATE_BITS;
             let low = lanes!(lane => low.0[lane] << SPARE >> SPARE);
-            tiles.push(simd.make_pairs(low, lanes!(lane => high.0[lane] << SPARE >> SPARE)));
+            *pairs = simd.make_pairs(low, lanes!(lane => high.0[lane] << SPARE >> SPARE)).as_floats();
         }
+        whitened.extend_from_slice(bytemuck::cast_slice(&simd.transpose(&pairs)[..rows.len() / dim]));
     }
-    tiles
+    whitened
 }

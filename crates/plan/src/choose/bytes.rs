@@ -72,6 +72,7 @@ impl ByteModel<'_> {
         for (kind, bytes) in &mut kinds {
             let blocks = match kind {
                 Kind::Profiles => borders,
+                Kind::Owners => self.regions * segments,
                 Kind::Support => touched * segments,
                 Kind::Requests | Kind::Fingerprints | Kind::KDistances | Kind::Sightings => {
                     borders * segments * segments
@@ -168,6 +169,9 @@ impl ByteModel<'_> {
             let scoring =
                 [Kind::Fingerprints, Kind::KDistances, Kind::Sightings].into_iter().zip(bytes::SCORING);
             kinds.extend(scoring.filter(|_| has_scores).map(|(kind, each)| (kind, each * neighbours.points)));
+            if has_scores && self.spec.workers > 1 {
+                kinds.push((Kind::Owners, bytes::OWNER * neighbours.points));
+            }
             kinds
         }
     }

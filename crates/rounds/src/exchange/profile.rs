@@ -84,7 +84,11 @@ pub fn send_profiles(context: Context, plan: &Plan, sample: &RegionSample, with_
             remote_queries.iter().filter(|_| with_probes).filter(is_shallow).step_by(tuning::PROBE_STRIDE);
         let probe = |remote: &RemoteQuery| {
             let (vector, radius) = (points.vector(remote.row as usize), code_above(reach(remote)));
-            Crossing { position: remote.row, radius, grid: sketch_grid(vector, radius, 0.0, Rule::default()) }
+            Crossing {
+                position: remote.row,
+                radius,
+                grid: sketch_grid(vector, radius, 0.0, 0, Rule::default()),
+            }
         };
         let (probes, _) = write_runs(&points, &Vec::from_iter(probes.map(probe)), &Border::default());
         let points = remote_queries.iter().step_by(step.max(1)).map(point).collect();

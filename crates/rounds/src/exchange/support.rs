@@ -100,7 +100,7 @@ fn find_crossings(
     let supported = separators.iter().zip(borders).filter(|(_, rule)| rule.has_support());
     let strips = Strips::new(plan, supported.map(|(separator, rule)| (separator, rule.lengths())));
     let walk_from = |first: usize| {
-        let (mut walk, mut found) = (Walk::new(plan, points.dim), Vec::new());
+        let (mut walk, mut found, mut depths) = (Walk::new(plan, points.dim), Vec::new(), Vec::new());
         for (row, &code) in radii.iter().enumerate().skip(first).take(WALK_ROWS) {
             let (vector, radius) = (points.vector(row), length(code));
             if code == FINAL && support_radius_max == 0.0 || !points.is_first_copy(row) {
@@ -112,12 +112,16 @@ fn find_crossings(
                 may_be_sent.then(|| rule.bound_max(separator.depth(vector), radius)).flatten()
             };
             let radii = radius..radius.max(support_radius_max);
-            for &(region, bound) in walk.reach_each(vector, radii, &home, &strips, bound_max) {
+            let reached = walk.reach_each(vector, radii, &home, &strips, bound_max);
+            depths.clear();
+            depths.extend(reached.iter().map(|&(region, _)| separators[region as usize].depth(vector)));
+            for (&(region, bound), &depth) in reached.iter().zip(&depths) {
                 let radius = if f64::from(bound) <= radius { code } else { FINAL };
-                let (rule, separator) = (borders[region as usize], &separators[region as usize]);
+                let nearer =
+                    depths.iter().filter(|&&other| other < depth).take(tuning::NEARER_BORDERS_MAX).count();
                 let grid = match layout.exchange {
                     Exchange::Direct => None,
-                    Exchange::Sketch => sketch_grid(vector, radius, separator.depth(vector), rule),
+                    Exchange::Sketch => sketch_grid(vector, radius, depth, nearer, borders[region as usize]),
                 };
                 found.push((region, Crossing { position: row as u32, radius, grid }));
             }
@@ -197,13 +201,16 @@ pub fn write_runs(points: &Points, crossings: &[Crossing], border: &Border) -> (
 }
 
 /// The grid of a point's first sketch, or `None` if it must travel whole. Any grid is exact.
+/// `nearer` counts the other borders that it crosses, and lies nearer to.
 /// A vector that lies too far from zero for the grid that suits it gets the coarsest.
-pub fn sketch_grid(vector: &[f32], radius: u32, depth: f64, rule: Rule) -> Option<Grid> {
+pub fn sketch_grid(vector: &[f32], radius: u32, depth: f64, nearer: usize, rule: Rule) -> Option<Grid> {
     // A support point is compared with the receiver's radii, so however short its own is, it needs no finer grid than theirs.
     let reach = length(radius).max(tuning::SUPPORT_RADIUS_TYPICAL * rule.support_radius);
     // A point that all the other side's sent ones outrank is tested only against those that lie deeper.
     let skipped = if rule.outranks_short(radius) { 0.0 } else { rule.other_depth };
-    let gap = if depth > 0.0 { (depth + skipped) / reach } else { tuning::SKETCH_GAP_UNKNOWN };
+    let cornered =
+        if rule.outranks_short(radius) { tuning::GAP_PER_NEARER_BORDER * nearer as f64 } else { 0.0 };
+    let gap = if depth > 0.0 { (depth + skipped) / reach + cornered } else { tuning::SKETCH_GAP_UNKNOWN };
     let cone = Cone::new(rule, depth, radius);
     let told = [gap, 1.0].into_iter().map(|gap| tuning::sketch_error(gap) * reach);
     told.map(|told| cone.map_or(told, |cone| cone.whole_error(told)))

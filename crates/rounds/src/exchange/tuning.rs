@@ -22,6 +22,10 @@ pub fn sketch_error(gap: f64) -> f64 {
     (0.026 + 0.28 * gap * gap * gap).min(SKETCH_ERROR_MAX)
 }
 
+/// What each nearer border adds to the gap of a sketch that meets all of its receiver's points. The space beyond that border is a third region's.
+pub const GAP_PER_NEARER_BORDER: f64 = 0.02;
+/// The most borders that count so.
+pub const NEARER_BORDERS_MAX: usize = 12;
 /// The gap that is assumed where no plane parts two regions.
 pub const SKETCH_GAP_UNKNOWN: f64 = 0.6;
 /// What a sketch from a border's thin side costs in all passes, where one from its full side costs 1.
