@@ -53,6 +53,8 @@ as a sketch, and was *lent* whole. *Letters* are blocks of mail, and *tiles* wer
 | [settling-early](settling-early.md) | How can a late death cost little? | Store a row as soon as its ball touches no other region. | For regions of one part. Larger ones rely on lent cores and stealing. |
 | [outlier-scores](outlier-scores.md) | Which score survives near-duplicates? | The rarer of a far and a local measure. | Yes. |
 | [frauds-beside-bots](frauds-beside-bots.md) | Why did a fraud beside a bot score last? | A third measure, and no vouching by suspects. | Yes. |
+| [one-bot-one-group](one-bot-one-group.md) | How does a bot that no lists link become one group? | Keep the vector of each set's lowest id, and merge the sets that lie together. | Yes. |
+| [questions-on-the-nodes](questions-on-the-nodes.md) | Where do an analyst's questions, and the search for repeated ids, run? | In the stores, beside the files. | Yes. |
 | [night-to-cards](night-to-cards.md) | Whose points are in a group, and how are late points and repeated ids handled? | Runs and counts in the scores' footers; shards without the repeats. | Yes. |
 | [library](library.md) | How do cosine, queries and arrays fit in? | As a way of reading, as stages of their own, and as a sink for rows. | Yes. |
 

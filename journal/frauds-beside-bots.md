@@ -55,19 +55,22 @@ The new scores are the engine's, and the first definition was computed from the 
 | mostly groups, seed 22 | 108 / 113 | 112 / 126 |
 | mostly groups, seed 23 | 102 / 111 | 108 / 124 |
 
-The labelled sets are from R's `mlbench` and scikit-learn. They were in view during the trials, so only their thinnings are new (`real --seed 50`). Both columns are the engine's.
+The labelled sets are from R's `mlbench` and scikit-learn. They were in view during the trials, so only their thinnings are new (`real --seed 1000`).
+Both columns are the engine's, the first from `08b52fe`, on the same thinnings. The change has the standard error of the paired differences.
 
-| Average precision | First | Now |
-|---|---|---|
-| Shuttle | 0.215 | 0.221 |
-| Satellite | 0.337 | 0.329 |
-| LetterRecognition | 0.036 | 0.044 |
-| Ionosphere | 0.762 | 0.765 |
-| BreastCancer | 0.750 | 0.750 |
-| PimaIndiansDiabetes | 0.107 | 0.106 |
-| Vehicle | 0.087 | 0.089 |
-| scikit-learn's breast cancer | 0.491 | 0.502 |
-| scikit-learn's digits | 0.023 | 0.022 |
+| Average precision | Thinnings | First | Now | Change |
+|---|---|---|---|---|
+| Shuttle | 20 | 0.2152 | 0.2211 | +2.7% ± 0.0% |
+| Satellite | 100 | 0.3686 | 0.3638 | −1.3% ± 0.2% |
+| LetterRecognition | 20 | 0.0498 | 0.0581 | +16.7% ± 3.9% |
+| Ionosphere | 100 | 0.7540 | 0.7523 | −0.2% ± 0.1% |
+| BreastCancer | 100 | 0.7142 | 0.7101 | −0.6% ± 0.1% |
+| PimaIndiansDiabetes | 100 | 0.1208 | 0.1193 | −1.2% ± 0.2% |
+| Vehicle | 100 | 0.0872 | 0.0878 | +0.7% ± 0.5% |
+| scikit-learn's breast cancer | 100 | 0.4784 | 0.4797 | +0.3% ± 0.1% |
+| scikit-learn's digits | 300 | 0.0274 | 0.0274 | 0.0% ± 0.2% |
+
+Five thinnings had given the digits 0.023 and 0.022, which looked like a loss of 4%. But that set has 14 outliers, so a mean of five has a standard error of 1.7%, and its third decimal is worth 4% by itself.
 
 **Not run:** 50M points. The top 400 of 4M is the same share as the top 5,000 of 50M, but there the neighbours lie nearer.
 

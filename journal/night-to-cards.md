@@ -20,7 +20,7 @@ These options were weighed by reasoning, and only the last was built.
 `score-rank` tells each segment which of its parts belong to a reported group. A file of excess copies says only that each row is in its first neighbour's group.
 The reader counts the members that it finds, and refuses to answer unless that is the report's count.
 
-A bot that repeats several vectors exactly, each more than k times and with nothing between them, is still several groups. No list links them, and the scoring stages have no vectors.
+[one-bot-one-group](one-bot-one-group.md) says how a bot that no lists link becomes one group.
 
 ## Late points
 
@@ -35,12 +35,12 @@ The first version also took 7.4 GB on the client at 10M points, since a reader f
 With `--on-repeat first` the coordinator finds the repeats before the plan, and stores each shard that has any once more, without them, in the job's folder. No task knows of it.
 A list of rows to skip in the job's specification would spare those copies, but would travel with every assignment. A new coordinator finds the same repeats again.
 
-Without the option, the tasks' own check still finds the first repeat, at no cost to a clean night, and only then does the coordinator look for the others.
-That check runs on idle nodes, so a large job may still fail late. Neither path has been timed at scale: both move 8 bytes a point through the coordinator, twice if any repeats.
+[questions-on-the-nodes](questions-on-the-nodes.md) says how the repeats are found, with the option and without.
 
 ## Times
 
 `bench/questions.py FOLDER --points 1e7 --seed 301`: `ledger` in 30 batches, on four nodes that shared four cores with the client, on a busy machine. One run each. The job took 158 s.
+These are from before [the work moved to the nodes](questions-on-the-nodes.md).
 
 | Command | Seconds | Of the job | Client's CPU seconds | MiB |
 |---|---|---|---|---|
@@ -52,8 +52,6 @@ That check runs on idle nodes, so a large job may still fail late. Neither path 
 | `score` of 1,000 points | 12.7 | 8.1% | 26.5 | 768 |
 | `report --by` | 3.3 | 2.1% | 4.5 | 688 |
 
-In another run, under more load, most took twice as long for the same CPU time. **Not run:** 100M points.
-`score` indexes every shard on the client, at about 2.5 CPU seconds for a million points, so it stays under a tenth of the job only while the cluster is no larger than the client.
-The floor is one pass over the shards where they lie, as `verify` makes.
+In another run, under more load, most took twice as long for the same CPU time.
 
 The scoring stages took 4.0% of all tasks' time on `ledger` at 1M in 16 regions, and 2.9% under the first definition (two runs each). They add 0.022 to the replication there, as before.

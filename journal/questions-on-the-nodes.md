@@ -1,0 +1,39 @@
+# Answering questions where the files lie
+
+## The problem
+
+The job gets faster with more nodes, and the questions about it did not. `score` indexed every shard on the client, at 2.5 CPU seconds for a million points, which is 50 CPU minutes and 125 GB at the full load.
+`outliers`, `explain` and `groups` fetched every score and every kept column.
+
+Repeated ids had the same fault. `--on-repeat first`, and every job with keys, passed all of them through the coordinator before it began.
+Without the option, the tasks' own check found them, but it runs only on idle nodes. In the recorded jobs it ended at 76 s of 224, 355 s of 547, and 458 s of 609: never before the search.
+
+## Who does the work
+
+| Option | Against it |
+|---|---|
+| The workers, through a request in etcd, as for `verify` | Analysts have the read-only token, with which they cannot write one. A committed result should also be readable without Ray. |
+| The nodes' pages, in Python | Every node would load Arrow into the process that holds its lease. |
+| Keep each region's index, and route late points by the plan | It stores every vector twice more for each job that is kept. |
+| **The stores, with one more command** | The store now imports the search's crate. |
+
+These were weighed by reasoning, and only the last was built. A request names all the files that one node should go through, so the ids or the queries go to each node once.
+
+- **Late points.** Each node compares its shards with all the queries in one pass, in float32, and gives up a block of 32 points after 8 coordinates if it can. Only the survivors get the contract's distance. Later requests carry the limits found so far.
+- **Kept rows** are copied at Parquet's own level, with their levels and the file's schema, into a small file. So the store needs to know no Arrow type, and the client reads the answer as it would the whole file.
+  A node tests only for equal integers, or equal hashes of text. The client then applies the true filter, so there is still one definition of `--where`.
+- **A bot** has too many ids to tell every node: 36 million, times 400 nodes, even as a Bloom filter of one byte each, is as much as all the kept ids. But its points lie together.
+  So the nodes say which rows of their shards lie in a ball around a sample of it, and the client asks for those rows of the kept files. Members that this misses are looked up by their ids, so the ball decides only the time.
+- **Repeats.** The ids, or the keys' hashes, are cut into buckets of a sixteenth of a node's memory: 36 at the full load. A worker gathers and sorts each.
+  By default that runs beside round 0, and ends the job if it finds any. The job does not wait for it, so the tasks' own check remains the guarantee.
+  Giving that check priority would have put three short stages ahead of every region's index.
+
+## What still passes through one machine
+
+- The ids of a group's members, and their kept rows. At 36 million members, we estimate about 1 GiB on the client.
+- The kept columns of the batches that `--batch` names, and those of all batches for a `--where` that is only a comparison.
+- Every score, for the report's histogram.
+- A shard that `--on-repeat first` stores again, and keys that are decimals, through the coordinator.
+
+## Times
+
