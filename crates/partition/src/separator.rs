@@ -3,7 +3,7 @@
 //! For any plane, the signed distances of `x` on one side and of `y` on the other add up to at most `|x − y|`. That
 //! holds whether or not the plane really separates their regions, so a poor plane costs bytes and never a neighbour.
 
-use crate::lanes::flat;
+use crate::lanes::{flat, widely};
 use crate::plan::{Child, Plan, Splitter};
 
 /// Over twice the relative error of a float64 dot product of 4,096 terms.
@@ -35,8 +35,15 @@ impl Separator {
     }
 
     /// The vector's signed distance behind the plane, or a little less.
-    #[inline]
     pub fn depth(&self, vector: &[f32]) -> f64 {
+        widely(
+            #[inline(always)]
+            || self.measure_depth(vector),
+        )
+    }
+
+    #[inline(always)]
+    fn measure_depth(&self, vector: &[f32]) -> f64 {
         let (mut sums, mut sizes) = ([0.0; SUMS], [0.0; SUMS]);
         let mut add = |lane: usize, x: f32, normal: f64, origin: f64| {
             let term = (f64::from(x) - origin) * normal;

@@ -35,6 +35,10 @@ const VIOLATION_MIN: f64 = 0.03;
 /// All further faces seldom add more to a bound's square than this many squares of the worst violation.
 /// When they do, a region is named needlessly: about one in a million.
 const GROWTH_MAX: f64 = 8.0;
+/// A query with a radius of its own leans only on the faces of pivots whose bisectors lie within this share of that radius,
+/// or within the second share of the ball's. Leaving a face out can only weaken a bound. See `journal/owner-stages.md`.
+const FACE_OWN_RADII_MAX: f64 = 0.7;
+const FACE_RADII_MAX: f64 = 0.35;
 
 /// The scores of one query against one diagram, in buffers that last from one query to the next.
 #[derive(Default)]
@@ -51,7 +55,7 @@ pub struct View {
     /// Where positive, less than the local distance to each part's bisector with the leader, and than the [`Face`] of it proves.
     gaps: Vec<Floats>,
     /// The blocks with a part whose bisector cuts the ball. The leader beats all other pivots throughout the ball, so
-    /// their faces add nothing to its own.
+    /// their faces add nothing to its own. Once the survivors are known, the blocks that would add little go too.
     blocks: Vec<usize>,
     /// The parts that neither the leader's bisectors nor the strips rule out.
     pub survivors: Vec<usize>,
@@ -136,6 +140,17 @@ impl View {
             }
         }
 
+        if own_radius > 0.0 {
+            let near =
+                (FACE_OWN_RADII_MAX * own_radius).max(FACE_RADII_MAX * radii.end * diagram.frame.scale);
+            let (near, mut kept) = (simd.splat(near as f32), 0);
+            for at in 0..count {
+                let block = self.blocks[at];
+                self.blocks[kept] = block;
+                kept += usize::from(!simd.above(self.gaps[block], near) & within(block) != 0);
+            }
+            self.blocks.truncate(kept);
+        }
         self.slopes.resize(size, Floats::default());
         self.entry_slopes.clear();
         self.entry_slopes.resize(self.lows.len(), Floats::default());
