@@ -1,46 +1,39 @@
-//! Numbers the distinct neighbours of a row group, in order of first appearance, without hashing.
+//! Numbers the distinct neighbours of a row group in the order of their slots, without hashing.
 
-const BLOCK_SLOTS: usize = 256;
-const ABSENT: u32 = u32::MAX;
-
-/// A table from slot to index. A group touches a small part of a region, so the table is made in
-/// blocks, as they are needed.
-pub(super) struct Dictionary<'a> {
-    ids_by_slot: &'a [u64],
-    block_starts: Vec<u32>,
-    indices: Vec<u32>,
-    new_slots: Vec<u32>,
+/// A set of slots with a bit for each, in which a slot's index is its rank. That is small enough to stay in the cache, and
+/// whoever then reads something for each entry goes through the region's tables in order.
+pub(super) struct Dictionary {
+    /// For each 32 slots: which of them are members, and how many members come before them.
+    words: Vec<[u32; 2]>,
     pub ids: Vec<u64>,
 }
 
-impl<'a> Dictionary<'a> {
-    pub fn new(ids_by_slot: &'a [u64]) -> Self {
-        let block_starts = vec![ABSENT; ids_by_slot.len().div_ceil(BLOCK_SLOTS)];
-        Self { ids_by_slot, block_starts, indices: Vec::new(), new_slots: Vec::new(), ids: Vec::new() }
-    }
-
-    /// Replaces `indices` with those of `slots`.
-    pub fn look_up(&mut self, slots: &[u32], indices: &mut Vec<u32>) {
-        indices.resize(slots.len(), 0);
-        self.new_slots.resize(slots.len() + 1, 0);
-        let (known, mut new) = (self.ids.len(), 0);
-        for (&slot, index) in slots.iter().zip(indices) {
-            let start = &mut self.block_starts[slot as usize / BLOCK_SLOTS];
-            if *start == ABSENT {
-                *start = self.indices.len() as u32;
-                self.indices.extend([ABSENT; BLOCK_SLOTS]);
+impl Dictionary {
+    pub fn new(slots: &[u32], ids_by_slot: &[u64]) -> Self {
+        let (mut words, mut members) = (vec![[0u32; 2]; ids_by_slot.len().div_ceil(32)], Vec::new());
+        slots.iter().for_each(|&slot| words[slot as usize / 32][0] |= 1 << (slot % 32));
+        for ([bits, before], first) in words.iter_mut().zip((0u32..).step_by(32)) {
+            let mut left = *bits;
+            *before = members.len() as u32;
+            while left != 0 {
+                members.push(first + left.trailing_zeros());
+                left &= left - 1;
             }
-            // Whether a neighbour is new cannot be predicted, so nothing branches on it.
-            let entry = &mut self.indices[*start as usize + slot as usize % BLOCK_SLOTS];
-            let is_new = *entry == ABSENT;
-            *index = (*entry).min((known + new) as u32);
-            (*entry, self.new_slots[new]) = (*index, slot);
-            new += usize::from(is_new);
         }
-        self.ids.extend(self.new_slots[..new].iter().map(|&slot| self.ids_by_slot[slot as usize]));
+        Self { words, ids: members.iter().map(|&slot| ids_by_slot[slot as usize]).collect() }
     }
 
-    /// The bits that every index so far fits in.
+    /// Replaces `indices` with those of `slots`, which must be members.
+    #[inline(always)]
+    pub fn look_up(&self, slots: &[u32], indices: &mut Vec<u32>) {
+        indices.resize(slots.len(), 0);
+        for (&slot, index) in slots.iter().zip(indices) {
+            let [bits, before] = self.words[slot as usize / 32];
+            *index = before + (bits & ((1 << (slot % 32)) - 1)).count_ones();
+        }
+    }
+
+    /// The bits that every index fits in.
     pub fn bit_width(&self) -> u32 {
         self.ids.len().max(2).next_power_of_two().ilog2()
     }

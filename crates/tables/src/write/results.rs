@@ -100,8 +100,8 @@ pub struct EncodedGroup {
 pub fn encode_group(rows: Rows) -> EncodedGroup {
     assert_eq!([rows.slots.len(), rows.distances.len()], [rows.ids.len() * rows.k; 2]);
     let compressor = &mut Compressor::new();
-    let chunks = [ids(rows, compressor), neighbours(rows, compressor), distances(rows, compressor)];
-    EncodedGroup { chunks, written: Written::of(rows) }
+    let (neighbours, written) = neighbours(rows, compressor);
+    EncodedGroup { chunks: [ids(rows, compressor), neighbours, distances(rows, compressor)], written }
 }
 
 fn ids(rows: Rows, compressor: &mut Compressor) -> Chunk {
@@ -110,17 +110,22 @@ fn ids(rows: Rows, compressor: &mut Compressor) -> Chunk {
     chunk.finish(rows.ids.len())
 }
 
-fn neighbours(rows: Rows, compressor: &mut Compressor) -> Chunk {
+/// It also makes the digest, from the group's own dictionary. Unlike the region's, that stays in the cache.
+fn neighbours(rows: Rows, compressor: &mut Compressor) -> (Chunk, Written) {
     let mut chunk = ChunkBuilder::new(SCHEMA.column(1), Some(compressor));
-    let mut dictionary = Dictionary::new(rows.dictionary);
-    let (mut indices, mut packed) = (Vec::new(), Vec::new());
+    let dictionary = Dictionary::new(rows.slots, rows.dictionary);
+    let (mut indices, mut packed, mut written) = (Vec::new(), Vec::new(), Written::default());
     for page in rows.pages() {
         let (levels, entries) = (list_levels(page.ids.len(), rows.k), entries(page.ids.len(), rows.k));
+        widely(
+            #[inline(always)]
+            || dictionary.look_up(page.slots, &mut indices),
+        );
+        written = written + Written::of(Rows { slots: &indices, dictionary: &dictionary.ids, ..page });
         if rows.k == 0 {
             chunk.push_page(entries, Encoding::PLAIN, &[&levels]);
             continue;
         }
-        dictionary.look_up(page.slots, &mut indices);
         packed.clear();
         widely(
             #[inline(always)]
@@ -131,7 +136,7 @@ fn neighbours(rows: Rows, compressor: &mut Compressor) -> Chunk {
     if !dictionary.ids.is_empty() {
         chunk.set_dictionary(&dictionary.ids);
     }
-    chunk.finish(rows.ids.len())
+    (chunk.finish(rows.ids.len()), written)
 }
 
 fn distances(rows: Rows, compressor: &mut Compressor) -> Chunk {
