@@ -10,6 +10,7 @@ use rayon::prelude::*;
 
 use crate::Context;
 use crate::exchange::load_found;
+use crate::pairs::Pairs;
 use crate::region::Segment;
 use crate::rows::{Group, GroupWriter, group_rows};
 use crate::scores::{Anchors, Wants};
@@ -30,30 +31,34 @@ pub fn finish(context: Context) -> Result<TaskOutput> {
     // Only one part's lists are in memory at a time, and only its pairs are held twice.
     let mut writer = GroupWriter::new(context, Kind::FinishRows);
     let anchors = Anchors::new(context);
+    let pairs = Pairs::of_each(found.iter().map(|found| &found.pairs));
     for lists in segment.open_lists() {
         let mut lists = lists?;
         enter(&mut lists.siblings, &mut dictionary, &mut owners);
         is_listed.resize_with(owners.len(), AtomicBool::default);
         let sources = Vec::from_iter(found.iter().chain([&lists.siblings]));
-        let pairs = Vec::from_iter(sources.iter().map(|found| &found.pairs[..]));
-        let remote = lists.group(k, &pairs, |source, at| (sources[source].squared[at], pairs[source][at][1]));
+        let remote =
+            lists.group(k, &pairs, |source, at| (sources[source].squared[at], sources[source].pairs[at][1]));
         lists.siblings = RemoteNeighbours::default();
         let merge = |&first: &usize| {
             let rows = first..lists.rows().len().min(first + group_rows(k));
-            let (mut group, mut near, mut squared) =
+            let (mut group, mut merged, mut squared) =
                 (Group::with_capacity(rows.len(), k, context.spec.metric), Vec::new(), Vec::new());
             for at in rows.clone() {
                 let position = lists.rows()[at];
-                near.clear();
-                let positions = lists.list(at, &index, &mut squared);
-                near.extend(squared.iter().copied().zip(positions.iter().copied()));
                 // A vector with more than k copies has no neighbour elsewhere.
-                for &found in remote.of(points.first_copy(position as usize, k) as u32) {
-                    insert(&mut near, k, found, &dictionary);
+                let found = remote.of(points.first_copy(position as usize, k) as u32);
+                let mut slots = lists.list(at, &index, found.iter().map(|new| new.0), &mut squared);
+                if !found.is_empty() {
+                    slots.clone_into(&mut merged);
+                    found.iter().for_each(|&new| insert(&mut squared, &mut merged, k, new, &dictionary));
+                    let last = (squared[squared.len() - 1], merged[merged.len() - 1]);
+                    for new in found.iter().filter(|&&new| !precedes(last, new, &dictionary)) {
+                        is_listed[new.1 as usize - points.len()].store(true, Relaxed);
+                    }
+                    slots = &merged;
                 }
-                let foreign = near.iter().filter_map(|near| (near.1 as usize).checked_sub(points.len()));
-                foreign.for_each(|place| is_listed[place].store(true, Relaxed));
-                group.push(points.ids[position as usize], k, near.iter().copied());
+                group.push_list(points.ids[position as usize], k, slots, &squared);
             }
             anchors.note_indexed(&group, &dictionary, points, &lists.rows()[rows]);
             group
@@ -67,6 +72,7 @@ pub fn finish(context: Context) -> Result<TaskOutput> {
         note_listed(&mut wants, dictionary.drain(shared..), owners.drain(kept..), is_listed.drain(kept..));
     }
     let output = writer.finish()?;
+    drop(pairs);
     drop(found);
     note_listed(&mut wants, dictionary.drain(points.len()..), owners.drain(..), is_listed.drain(..));
     wants.send(context, anchors.finish())?;
@@ -92,12 +98,24 @@ fn note_listed(wants: &mut Wants, ids: Drain<u64>, owners: Drain<u32>, is_listed
 /// Lets a squared distance and a slot compete for a place in an ascending list of at most `k`.
 /// It looks from the far end, where most newcomers belong.
 #[inline]
-fn insert(list: &mut Vec<(f64, u32)>, k: usize, new: (f64, u32), ids: &[u64]) {
-    let follows =
-        |old: &(f64, u32)| new.0 > old.0 || new.0 == old.0 && ids[new.1 as usize] > ids[old.1 as usize];
-    let place = list.iter().rposition(follows).map_or(0, |before| before + 1);
-    if place < k {
-        list.truncate(k - 1);
-        list.insert(place, new);
+fn insert(squared: &mut Vec<f64>, slots: &mut Vec<u32>, k: usize, new: (f64, u32), ids: &[u64]) {
+    if slots.len() < k {
+        squared.push(new.0);
+        slots.push(new.1);
+    } else if !precedes(new, (squared[k - 1], slots[k - 1]), ids) {
+        return;
     }
+    let (squared, slots) = (&mut squared[..slots.len()], &mut slots[..]);
+    let mut place = slots.len() - 1;
+    while place > 0 && precedes(new, (squared[place - 1], slots[place - 1]), ids) {
+        (squared[place], slots[place]) = (squared[place - 1], slots[place - 1]);
+        place -= 1;
+    }
+    (squared[place], slots[place]) = new;
+}
+
+/// The contract's order of two neighbours, each a squared distance and a slot.
+#[inline]
+fn precedes(a: (f64, u32), b: (f64, u32), ids: &[u64]) -> bool {
+    a.0 < b.0 || a.0 == b.0 && ids[a.1 as usize] < ids[b.1 as usize]
 }

@@ -9,8 +9,8 @@ use std::ops::Range;
 use kestrel_partition::{Plan, Walk};
 use kestrel_search::{Index, Kernel, Lists, Points};
 use kestrel_task::messages::{
-    HOME_LISTS, HomeLists, PART_RADII, PossibleAnchors, REGION_SAMPLE, Radii, RegionSample, RemoteNeighbours,
-    SEGMENT_MATCHES, SETTLED, Settled, Vectors,
+    PART_RADII, PossibleAnchors, REGION_SAMPLE, Radii, RegionSample, RemoteNeighbours, SEGMENT_MATCHES,
+    SETTLED, Settled, Vectors,
 };
 use kestrel_task::{Kind, Result, TaskOutput};
 use rayon::prelude::*;
@@ -62,7 +62,7 @@ pub fn home(context: Context) -> Result<TaskOutput> {
     let is_open = was_open.unwrap_or_else(|| find_open(&plan, context.index, points, &radii));
     let (open, settled): (Vec<u32>, Vec<u32>) = rows.partition(|&row| is_open[row as usize]);
     settled.iter().for_each(|&row| radii[row as usize] = FINAL);
-    save_lists(context, 0, &lists, 0, open)?;
+    Segment::of(context)?.save_lists(0, &lists, 0, open)?;
     PART_RADII.write(context.files, [(0, Radii(radii))])?;
     let (output, anchors) = store_settled(context, points, &lists, &settled, earlier)?;
     if !settled.is_empty() {
@@ -136,7 +136,7 @@ pub fn search(context: Context) -> Result<TaskOutput> {
         Some(lists) => lists,
         None => context.search(|stop| index.self_neighbours_in(start..end, k, None, stop))?,
     };
-    save_lists(context, part, &lists, start as u32, Vec::from_iter(start as u32..end as u32))?;
+    own.save_lists(part, &lists, start as u32, Vec::from_iter(start as u32..end as u32))?;
     let mut nearest = Nearest::from(lists);
     if own.layout.segments > 1 {
         let vectors = points.coords[start * points.dim..end * points.dim].to_vec();
@@ -327,13 +327,6 @@ fn store_settled(
     let note = |group: &Group, rows: &[u32]| anchors.note_indexed(group, &points.ids, points, rows);
     let output = store_rows(context, Kind::HomeRows, &points.ids, points, lists, rows, note)?;
     Ok((output, anchors.finish()))
-}
-
-/// Keeps the lists of the open `rows`. The first of `lists` is that of position `first`.
-fn save_lists(context: Context, part: u32, lists: &Lists, first: u32, rows: Vec<u32>) -> Result<()> {
-    let mut neighbours = Vec::with_capacity(rows.len() * lists.k);
-    rows.iter().for_each(|&row| neighbours.extend_from_slice(lists.row((row - first) as usize).0));
-    HOME_LISTS.write(context.files, (!rows.is_empty()).then_some((part, HomeLists { rows, neighbours })))
 }
 
 /// Stores the lists of `rows`, which no other region can change. Each row of `lists` belongs to one of `ids`.

@@ -20,6 +20,8 @@ mod float64;
 mod home;
 mod ids;
 mod light;
+mod open_lists;
+mod pairs;
 mod queries;
 mod radius;
 mod ragged;

@@ -14,15 +14,19 @@ impl<T> Default for Ragged<T> {
 }
 
 impl<T: Copy + Default> Ragged<T> {
-    /// A counting sort of `(row, value)`, for rows below `count`.
-    pub fn grouped(count: usize, values: impl Iterator<Item = (u32, T)> + Clone) -> Self {
+    /// A counting sort of `(row, key)`, for rows below `count`. Each key is replaced by its `value`.
+    pub fn grouped<K>(
+        count: usize,
+        keys: impl Iterator<Item = (u32, K)> + Clone,
+        value: impl Fn(K) -> T,
+    ) -> Self {
         let mut starts = vec![0; count + 1];
-        values.clone().for_each(|(row, _)| starts[row as usize] += 1);
+        keys.clone().for_each(|(row, _)| starts[row as usize] += 1);
         (1..=count).for_each(|row| starts[row] += starts[row - 1]);
         let mut sorted = vec![T::default(); starts[count]];
-        values.for_each(|(row, value)| {
+        keys.for_each(|(row, key)| {
             starts[row as usize] -= 1;
-            sorted[starts[row as usize]] = value;
+            sorted[starts[row as usize]] = value(key);
         });
         Self { starts, values: sorted }
     }

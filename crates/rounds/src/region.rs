@@ -1,20 +1,17 @@
-//! What a region keeps from its first round for the later ones: the index, the lists and the radii of each segment.
+//! What a region keeps from its first round for the later ones: the index and the radii of each segment.
 
 use std::ops::Range;
 use std::sync::{Arc, Mutex, OnceLock};
 
 use kestrel_partition::read_layout;
-use kestrel_search::{Index, Points};
-use kestrel_task::messages::{
-    HOME_LISTS, HomeLists, INDEX, IndexSlice, PackedRadii, RemoteNeighbours, SEGMENT_MATCHES, lane_key,
-};
+use kestrel_search::simd::{Simd, with_simd};
+use kestrel_search::{Index, Kernel, Points};
+use kestrel_task::messages::{INDEX, IndexSlice, PackedRadii, lane_key};
 use kestrel_task::{Channel, Layout, Result};
-use rayon::prelude::*;
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::Context;
 use crate::radius::unpack_radii;
-use crate::ragged::Ragged;
 
 /// The size of a slice of the index, which is all that reading it holds twice.
 const SLICE_BYTES: usize = 4 << 20;
@@ -157,116 +154,19 @@ impl<'a> Segment<'a> {
         let radii = channel.read_one(self.context.files, self.lane)?.unwrap_or_default();
         unpack_radii(&radii, points.len()).ok_or_else(|| channel.malformed())
     }
-
-    /// The home lists of each part that has any, in order of position. Each is read when it is reached.
-    pub fn open_lists(self) -> impl Iterator<Item = Result<OpenLists>> {
-        let (files, has_siblings) = (self.context.files, self.layout.segments > 1);
-        let read = move |part| {
-            let Some(home) = HOME_LISTS.read_one(files, part)? else { return Ok(None) };
-            let siblings = if has_siblings { SEGMENT_MATCHES.read_one(files, part)? } else { None };
-            Ok(Some(OpenLists { home, siblings: siblings.unwrap_or_default() }))
-        };
-        (0..self.layout.parts).filter_map(move |part| read(part).transpose())
-    }
 }
 
-/// The home lists of one part's open points.
-pub struct OpenLists {
-    home: HomeLists,
-    /// Their neighbours in the region's other segments.
-    pub siblings: RemoteNeighbours,
-}
-
-impl OpenLists {
-    /// The open points' positions, ascending.
-    pub fn rows(&self) -> &[u32] {
-        &self.home.rows
-    }
-
-    /// Groups by position those pairs that belong to this part, or to the `before` positions ahead of it. Each pair of
-    /// each of the `sources` begins with a position, and `value` gets its source's number and its place there.
-    pub fn group<T: Copy + Default>(
-        &self,
-        before: usize,
-        sources: &[&[[u32; 2]]],
-        value: impl Fn(usize, usize) -> T + Copy,
-    ) -> ByPosition<T> {
-        let rows = self.rows();
-        let first = rows[0].saturating_sub(before as u32);
-        let count = rows[rows.len() - 1] + 1 - first;
-        // Every part looks through all the segment's pairs, which is most of the work.
-        let find = |pairs: &&[[u32; 2]]| {
-            let mut places = Vec::new();
-            for (chunk, start) in pairs.chunks(32).zip((0u32..).step_by(32)) {
-                // Most chunks have none, and this test vectorises.
-                let is_ours = |pair: &[u32; 2]| pair[0].wrapping_sub(first) < count;
-                if chunk.iter().fold(false, |any, pair| any | is_ours(pair)) {
-                    let (mut ours, mut length) = ([0; 32], 0);
-                    for (pair, place) in chunk.iter().zip(start..) {
-                        ours[length] = place;
-                        length += usize::from(is_ours(pair));
-                    }
-                    places.extend_from_slice(&ours[..length]);
-                }
-            }
-            places
-        };
-        let places: Vec<Vec<u32>> = sources.par_iter().with_max_len(1).map(find).collect();
-        let ours = places.iter().enumerate().flat_map(|(source, places)| {
-            places
-                .iter()
-                .map(move |&at| (sources[source][at as usize][0] - first, value(source, at as usize)))
-        });
-        ByPosition { first, values: Ragged::grouped(count as usize, ours) }
-    }
-
-    /// The positions of the neighbours of the open point `at`, nearest first. `squared` becomes their squared distances.
-    pub fn list(&self, at: usize, index: &Index, squared: &mut Vec<f64>) -> &[u32] {
-        squared.clear();
-        index.squared_distances(
-            index.points().vector(self.rows()[at] as usize),
-            self.neighbours(at),
-            squared,
-        );
-        self.neighbours(at)
-    }
-
-    /// Measures the far end of that list, until `is_enough` says so of the count and of the least squared distance so far.
-    /// `squared` becomes those distances, in no order. Returns how many nearer neighbours were left out.
-    pub fn far_end(
-        &self,
-        at: usize,
-        index: &Index,
-        squared: &mut Vec<f64>,
-        is_enough: impl Fn(usize, f64) -> bool,
-    ) -> usize {
-        squared.clear();
-        // The index measures eight at a time.
-        for positions in self.neighbours(at).rchunks(8) {
-            index.squared_distances(index.points().vector(self.rows()[at] as usize), positions, squared);
-            if is_enough(squared.len(), squared[squared.len() - positions.len()]) {
-                break;
-            }
+/// Hints that these rows of a table, which has `width` values in each, will soon be read.
+///
+/// A region is far larger than the cache, and a list is too short for its own misses to overlap. So a loop over lists
+/// asks for a later one's rows while it works on the present one.
+#[inline]
+pub fn prefetch<T>(table: &[T], width: usize, rows: &[u32]) {
+    with_simd!(Kernel::chosen(), simd => for &row in rows {
+        let start = table.as_ptr().wrapping_add(row as usize * width);
+        simd.prefetch(start);
+        if width > 1 {
+            simd.prefetch(start.wrapping_add(width - 1));
         }
-        self.neighbours(at).len() - squared.len()
-    }
-
-    fn neighbours(&self, at: usize) -> &[u32] {
-        let length = self.home.neighbours.len() / self.home.rows.len();
-        &self.home.neighbours[at * length..][..length]
-    }
-}
-
-/// Values for each of one part's positions.
-pub struct ByPosition<T> {
-    first: u32,
-    values: Ragged<T>,
-}
-
-impl<T> ByPosition<T> {
-    /// Those of one position.
-    #[inline]
-    pub fn of(&self, position: u32) -> &[T] {
-        self.values.row((position - self.first) as usize)
-    }
+    })
 }

@@ -36,6 +36,16 @@ impl Group {
         self.distances.extend(list.map(|(squared, _)| self.metric.distance(squared)));
     }
 
+    /// The same for a list in two slices, whose roots can be taken several at a time.
+    #[inline]
+    pub fn push_list(&mut self, id: u64, k: usize, slots: &[u32], squared: &[f64]) {
+        assert_eq!([slots.len(), squared.len()], [k; 2], "a short list was about to be stored");
+        let metric = self.metric;
+        self.ids.push(id);
+        self.slots.extend_from_slice(slots);
+        self.distances.extend(squared.iter().map(|&squared| metric.distance(squared)));
+    }
+
     fn rows<'a>(&'a self, k: usize, dictionary: &'a [u64]) -> Rows<'a> {
         Rows { k, ids: &self.ids, slots: &self.slots, dictionary, distances: &self.distances }
     }

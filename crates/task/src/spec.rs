@@ -265,4 +265,9 @@ impl Layout {
     pub fn is_divided(self) -> bool {
         self.segments > 1 || self.parts > 1
     }
+
+    /// Whether a region's helpers are scouts, so that it runs all its parts itself. That holds for no job with queries.
+    pub fn has_scouts(self) -> bool {
+        self.regions > 1 && self.exchange == Exchange::Sketch && self.parts > 1 && self.segments == 1
+    }
 }

@@ -168,7 +168,7 @@ impl Totals<'_> {
         let (home, later) = (home_seconds.iter().sum::<f64>(), later_seconds.iter().sum::<f64>());
         // A region's files lie with its owner. Routed points, and the result's second copy, may lie on any node.
         let result = spec.points as f64 * (8.0 + RESULT_BYTES_PER_NEIGHBOUR * spec.list_length() as f64);
-        let owned = crossing + self.state_bytes(parts * segments) + result;
+        let owned = crossing + self.state_bytes(layout) + result;
         let spread = written - crossing + if spec.workers > 1 { result } else { 0.0 };
         Outlook {
             forecast: Forecast {
@@ -240,12 +240,12 @@ impl Totals<'_> {
     }
 
     /// What regions keep for their own later tasks.
-    fn state_bytes(&self, parts: u32) -> f64 {
+    fn state_bytes(&self, layout: Layout) -> f64 {
         let (spec, k) = (self.spec, self.spec.list_length() as f64);
-        let indexed = if self.loads.len() > 1 || parts > 1 { self.moved } else { 0.0 };
-        let open = if parts > 1 { self.moved } else { self.remote.open };
+        let indexed = if self.loads.len() > 1 || layout.is_divided() { self.moved } else { 0.0 };
+        let open = if layout.is_divided() { self.moved } else { self.remote.open };
         indexed * (costs::point_bytes(spec) + 8.0)
-            + open * 4.0 * k
+            + open * k * if layout.has_scouts() { 8.0 } else { 4.0 }
             + STATE_BYTES_PER_REMOTE_QUERY * self.remote.remote_queries
     }
 

@@ -20,10 +20,12 @@ use super::tuning;
 use crate::light::load_copy;
 use crate::radius::{FINAL, length};
 use crate::ragged::Ragged;
-use crate::region::Segment;
+use crate::region::{Segment, prefetch};
 
 /// The most hubs that are searched for before any radius has shrunk. Each may match every local point.
 const FIRST_HUBS: usize = 8;
+/// Stored candidates are prefetched this many points before they are tested.
+const PREFETCH_POINTS: usize = 2;
 
 /// How much the receiver knows of the remote points.
 #[derive(Clone, Copy, PartialEq)]
@@ -58,7 +60,7 @@ pub struct Block {
 }
 
 /// A local point that may be a remote point's neighbour, or list it, or both.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Default)]
 pub struct Candidate {
     /// Its position in the index.
     pub position: u32,
@@ -442,48 +444,63 @@ impl<'a> Receiver<'a> {
     fn filter(&self, slice: &mut Slice, searched: &Searched, ranks: &[bool], mut each: impl FnMut(Finding)) {
         let (Block { rule, incoming, .. }, dim) = (slice.block, self.segment.context.spec.dim);
         let (mut candidates, mut squared, mut searches, radii) = (Vec::new(), Vec::new(), 0.., self.radii());
-        let has_leads = self.has_leads(slice);
+        let (has_leads, mut found) = (self.has_leads(slice), Vec::new());
         for at in slice.points.clone() {
+            self.prefetch(slice, (at + PREFETCH_POINTS).min(slice.points.end - 1));
+            squared.clear();
+            let (positions, extent, ranks) = match slice.stored(at) {
+                Some(positions) => {
+                    let vector = &incoming.coords[at * dim..][..dim];
+                    self.index.squared_distances(vector, positions, &mut squared);
+                    (positions, Extent::All, if has_leads { ranks } else { &[] })
+                }
+                None => {
+                    let search = searches.next().expect("the range has no end");
+                    let pairs = searched.matches.row(search);
+                    found.clear();
+                    found.extend(pairs.iter().map(|pair| pair.0));
+                    squared.extend(pairs.iter().map(|pair| pair.1));
+                    (&found[..], searched.extents[search], ranks)
+                }
+            };
             let point = incoming.points[at];
             let Ball { radius, error, .. } = ball(&point, *rule, dim);
             let slack = if self.pass == Pass::Light { f64::INFINITY } else { error };
+            if candidates.len() < positions.len() {
+                candidates.resize(positions.len(), Candidate::default());
+            }
             // Which pairs pass is as good as random, so no branch depends on it.
-            let offer = |candidates: &mut Vec<Candidate>, (position, squared): (u32, f64), is_ours: bool| {
+            let mut count = 0;
+            for (position, squared) in pairs((positions, &squared)) {
                 let is_within =
                     |radius: f64| (radius > 0.0) & (squared.sqrt() <= (radius + slack) * ROUND_UP);
                 let is_forward = is_within(radius);
                 let is_reverse = point.is_wanted
                     && is_within(length(radii[position as usize]))
                         & (length(self.home_radii[position as usize]) <= rule.support_radius);
-                candidates.push(Candidate { position, squared, is_forward, is_reverse, crowd: 0 });
-                candidates.truncate(candidates.len() - usize::from(!(is_ours & (is_forward | is_reverse))));
-            };
-            candidates.clear();
-            let extent = match slice.stored(at) {
-                Some(positions) => {
-                    squared.clear();
-                    self.index.squared_distances(
-                        &incoming.coords[at * dim..][..dim],
-                        positions,
-                        &mut squared,
-                    );
-                    for pair in pairs((positions, &squared)) {
-                        offer(&mut candidates, pair, !has_leads || is_ours(point, pair.0, ranks));
-                    }
-                    Extent::All
-                }
-                None => {
-                    let search = searches.next().expect("the range has no end");
-                    for &pair in searched.matches.row(search) {
-                        offer(&mut candidates, pair, is_ours(point, pair.0, ranks));
-                    }
-                    searched.extents[search]
-                }
-            };
+                candidates[count] = Candidate { position, squared, is_forward, is_reverse, crowd: 0 };
+                count += usize::from(is_ours(point, position, ranks) & (is_forward | is_reverse));
+            }
+            let candidates = &mut candidates[..count];
             candidates
                 .iter_mut()
                 .for_each(|found| found.crowd = slice.tally.count(found.position, radii.len()));
-            each(Finding { at, point, error, candidates: &candidates, extent });
+            each(Finding { at, point, error, candidates, extent });
+        }
+    }
+
+    /// Asks for all that [`Self::filter`] will read of one point's stored candidates.
+    #[inline]
+    fn prefetch(&self, slice: &Slice, at: usize) {
+        let Some(positions) = slice.stored(at) else { return };
+        prefetch(&self.points().coords, self.points().dim, positions);
+        slice.tally.prefetch(positions);
+        if self.pass == Pass::Completed {
+            prefetch(&self.points().ids, 1, positions);
+        }
+        if slice.block.incoming.points[at].is_wanted {
+            prefetch(&self.home_radii, 1, positions);
+            self.final_radii.iter().for_each(|radii| prefetch(radii, 1, positions));
         }
     }
 }

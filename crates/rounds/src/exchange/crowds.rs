@@ -7,6 +7,7 @@
 //! All of this follows the order of a block's points, and so does not depend on threads or memory.
 
 use super::tuning;
+use crate::region::prefetch;
 
 /// Counts how often each position has been a candidate in one block.
 #[derive(Default)]
@@ -17,6 +18,14 @@ pub struct Tally {
 }
 
 impl Tally {
+    /// Hints that these positions will soon be counted.
+    #[inline]
+    pub fn prefetch(&self, positions: &[u32]) {
+        if !self.counts.is_empty() {
+            prefetch(&self.counts, 1, positions);
+        }
+    }
+
     /// Counts one of so many `positions` again, and returns how often it was counted before.
     #[inline]
     pub fn count(&mut self, position: u32, positions: usize) -> u16 {

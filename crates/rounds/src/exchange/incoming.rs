@@ -1,6 +1,7 @@
 //! Another region's points at their receiver, and their form between its tasks.
 //!
-//! Their vectors are stored as tightly as they were sent, since a node that took a part must hand them back, and that counts as replication.
+//! A helper with a whole copy must hand them back, and that counts as replication, so their vectors are stored as tightly as
+//! they can be. A job that has scouts keeps them at home, in a form that is several times quicker.
 
 use kestrel_codec::{
     Grid, pack, read_ids, read_lists, read_numbers, read_sketches, unpack, write_ids, write_lists,
@@ -9,7 +10,9 @@ use kestrel_codec::{
 use kestrel_search::{Index, Points};
 use kestrel_task::messages::{CandidateLists, ExpectedDistances, Identities, RemotePoint, RemotePoints};
 
+use super::stash::{stash, unstash};
 use crate::ragged::Ragged;
+use crate::region::Segment;
 
 /// Remote points as they are known so far.
 #[derive(Default)]
@@ -125,8 +128,13 @@ impl Incoming {
     }
 
     /// The form in which a later task gets them.
-    pub fn store(self, dim: usize) -> RemotePoints {
-        let vectors = self.runs(dim).map(|(run, coords)| write_vectors(dim, run[0].grid, coords)).collect();
+    pub fn store(self, Segment { context, layout, .. }: Segment) -> RemotePoints {
+        let dim = context.spec.dim;
+        let write = |(run, coords): (&[RemotePoint], _)| match run[0].grid {
+            Some(exponent) if layout.has_scouts() => stash(dim, exponent, coords),
+            grid => write_vectors(dim, grid, coords),
+        };
+        let vectors = self.runs(dim).map(write).collect();
         RemotePoints {
             points: self.points,
             vectors,
@@ -137,25 +145,29 @@ impl Incoming {
     /// Joins what [`Incoming::store`] made of some parts. `None` if one is malformed.
     ///
     /// One sender's candidates can be the largest thing that a task holds, so their room is made at once, and never copied.
-    pub fn load(dim: usize, parts: Vec<RemotePoints>) -> Option<Self> {
+    pub fn load(segment: Segment, parts: Vec<RemotePoints>) -> Option<Self> {
         let (count, mut incoming) = (parts.iter().map(|part| part.points.len()).sum(), Self::default());
-        incoming.coords.reserve_exact(count * dim);
+        incoming.coords.reserve_exact(count * segment.context.spec.dim);
         incoming.points.reserve_exact(count);
         incoming.lanes.resize_with(parts.first().map_or(0, |part| part.lanes.len()), Shortlists::default);
         for (lane, lists) in incoming.lanes.iter_mut().enumerate() {
             let stored = parts.iter().filter_map(|part| part.lanes.get(lane));
             lists.positions.reserve(count, stored.map(|stored| stored.positions.len()).sum());
         }
-        parts.into_iter().try_for_each(|part| incoming.append(dim, part)).map(|()| incoming)
+        parts.into_iter().try_for_each(|part| incoming.append(segment, part)).map(|()| incoming)
     }
 
-    fn append(&mut self, dim: usize, stored: RemotePoints) -> Option<()> {
+    fn append(&mut self, Segment { context, layout, .. }: Segment, stored: RemotePoints) -> Option<()> {
         (stored.lanes.len() == self.lanes.len()).then_some(())?;
-        let mut vectors = stored.vectors.iter();
+        let (dim, mut vectors) = (context.spec.dim, stored.vectors.iter());
         for run in stored.points.chunk_by(|a, b| a.grid == b.grid) {
             let start = self.coords.len();
             self.coords.resize(start + run.len() * dim, 0.0);
-            read_vectors(vectors.next()?, dim, run[0].grid, &mut self.coords[start..])?;
+            let (bytes, coords) = (vectors.next()?, &mut self.coords[start..]);
+            match run[0].grid {
+                Some(exponent) if layout.has_scouts() => unstash(bytes, dim, exponent, coords)?,
+                grid => read_vectors(bytes, dim, grid, coords)?,
+            }
         }
         for (lists, lane) in self.lanes.iter_mut().zip(&stored.lanes) {
             lists.load(lane, stored.points.len())?;

@@ -67,10 +67,10 @@ impl Selections {
 
 /// The `Match` stage: searches for coarse sketches, or sifts what a scout has found for them.
 pub fn match_sketches(context: Context) -> Result<TaskOutput> {
-    let (files, dim) = (context.files, context.spec.dim);
+    let files = context.files;
     let reception = Reception::load(Segment::of_part(context)?.0, Pass::Coarse)?;
     let store = |Kept { sender, flags, sketches }| {
-        ((sender, Survivors(write_flags(&flags))), (sender, sketches.store(dim)))
+        ((sender, Survivors(write_flags(&flags))), (sender, sketches.store(reception.segment)))
     };
     let mut sifted = [MATCH_LEADS, REMATCH_LEADS]
         .into_iter()

@@ -57,6 +57,7 @@ mod profile;
 mod receive;
 mod rule;
 mod send;
+mod stash;
 mod support;
 mod ties;
 mod tuning;

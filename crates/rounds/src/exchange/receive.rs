@@ -33,14 +33,14 @@ pub fn measure(context: Context) -> Result<TaskOutput> {
     let (files, dim, segment) = (context.files, context.spec.dim, Segment::of(context)?);
     let open = |sender, _, message: &Refinements| {
         let parts = MATCHED.read(files, sender)?.into_iter().map(|(_, part)| part).collect();
-        let mut incoming = Incoming::load(dim, parts).ok_or_else(|| MATCHED.malformed())?;
+        let mut incoming = Incoming::load(segment, parts).ok_or_else(|| MATCHED.malformed())?;
         apply_refinements(dim, &mut incoming, message).ok_or_else(|| REFINEMENTS.malformed())?;
         Ok(incoming)
     };
     let close = |block: Block, lanes: Vec<Measured>| {
         let sender = block.sender;
         let (estimates, kept, reverse) = estimate(context, block, lanes)?;
-        let kept = (kept.store(dim), estimates.levels.clone());
+        let kept = (kept.store(segment), estimates.levels.clone());
         Some(((sender, estimates), (sender, kept), reverse))
     };
     let mut messages = REFINEMENTS.read(files, context.index)?;
@@ -55,16 +55,17 @@ pub fn measure(context: Context) -> Result<TaskOutput> {
 
 /// The `Answer` stage: ranks the candidates of completed points.
 pub fn answer(context: Context) -> Result<TaskOutput> {
-    let (files, dim) = (context.files, context.spec.dim);
+    let (files, segment) = (context.files, Segment::of(context)?);
     let open = |sender, _, message: &Details| {
         let stored = MEASURED.read_one(files, sender)?;
-        let measured = stored.and_then(|(stored, levels)| Some((Incoming::load(dim, vec![stored])?, levels)));
+        let measured =
+            stored.and_then(|(stored, levels)| Some((Incoming::load(segment, vec![stored])?, levels)));
         let (measured, levels) = measured.ok_or_else(|| MEASURED.malformed())?;
         apply_details(context, &measured, &levels, message).ok_or_else(|| DETAILS.malformed())
     };
     let mut messages = DETAILS.read(files, context.index)?;
     messages.sort_by_key(|(_, message)| Reverse(message.bits.len()));
-    answer_whole(Segment::of(context)?, Pass::Completed, messages, open)
+    answer_whole(segment, Pass::Completed, messages, open)
 }
 
 /// The `Join` stage of a direct exchange: searches for whole points.

@@ -16,6 +16,8 @@ use super::estimates::{expect, read_drops};
 use super::incoming::write_identities;
 use super::levels::Levels;
 use crate::Context;
+use crate::open_lists::Accuracy;
+use crate::pairs::Pairs;
 use crate::radius::{code_above, length, pack_radii};
 use crate::region::Segment;
 
@@ -181,20 +183,20 @@ fn shrunken_radii(
     reverse: &[ReverseBounds],
 ) -> Result<Vec<u32>> {
     let (k, mut radii) = (segment.context.spec.list_length(), segment.radii(HOME_RADII, index.points())?);
-    for lists in segment.open_lists() {
+    let pairs = heard.iter().map(|heard| &heard.distances).chain(reverse.iter().map(|found| &found.pairs));
+    let pairs = Pairs::of_each(pairs);
+    for lists in segment.open_distances() {
         let lists = lists?;
-        let pairs = heard.iter().map(|heard| &heard.distances[..]);
-        let pairs = pairs.chain(reverse.iter().map(|found| &found.pairs[..]));
-        let pairs = Vec::from_iter(pairs.chain([&lists.siblings.pairs[..]]));
         let bounds = lists.group(0, &pairs, |source, at| match source.checked_sub(heard.len()) {
-            None => f32::from_bits(pairs[source][at][1]),
+            None => f32::from_bits(heard[source].distances[at][1]),
             Some(found) if found < reverse.len() => reverse[found].distances[at][1],
             Some(_) => (lists.siblings.squared[at].sqrt() as f32).next_up(),
         });
         let shrink = |squared: &mut Vec<f64>, (at, &position): (usize, &u32)| {
             let bounds = Some(bounds.of(position)).filter(|bounds| !bounds.is_empty())?;
             // Each bound displaces at most one neighbour at home, so all but one more than those stay before the k-th.
-            let k = k - lists.far_end(at, index, squared, |count, _| count > bounds.len());
+            let k =
+                k - lists.far_end(at, index, Accuracy::UpperBound, squared, |count, _| count > bounds.len());
             squared.extend(bounds.iter().map(|&bound| f64::from(bound) * f64::from(bound)));
             let kth = (k <= squared.len())
                 .then(|| *squared.select_nth_unstable_by_key(k - 1, |squared| squared.to_bits()).1)?;

@@ -4,6 +4,8 @@
 //! sender are ranked by the order in which it told them. What is left, on real data about one distance in 100,000, are
 //! equal values from different sources. For those alone the exact distance is asked for.
 
+use std::ops::Range;
+
 use kestrel_codec::{read_sorted, write_sorted};
 use kestrel_task::messages::{ExactDistances, GATHERED, RemoteNeighbours, TIE_BREAKS, TIES, TOLD, Ties};
 use kestrel_task::{Result, TaskOutput};
@@ -11,10 +13,14 @@ use rayon::prelude::*;
 
 use super::answers::{Precision, gather};
 use crate::Context;
+use crate::open_lists::Accuracy;
+use crate::pairs::Pairs;
 use crate::region::Segment;
 
 /// The source of every distance that is known exactly.
 const EXACT: u32 = u32::MAX;
+/// Up to this many remote distances of one point, comparing each with all the others is quicker than sorting them.
+const COMPARED_MAX: usize = 32;
 
 /// One distance of one point's list.
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -37,34 +43,37 @@ pub fn merge(context: Context) -> Result<TaskOutput> {
     let segment = Segment::of(context)?;
     let (index, precision) = (segment.unsearched_index()?, Precision::of(segment));
     let [mut told, found] = gather(segment)?;
-    for lists in segment.open_lists() {
+    let (pairs, mut tied) = (Pairs::of_each(told.iter().chain(&found).map(|from| &from.pairs)), Vec::new());
+    let mut places = vec![Vec::new(); told.len()];
+    for lists in segment.open_distances() {
         let lists = lists?;
         let sources = Vec::from_iter(told.iter().chain(&found).chain([&lists.siblings]));
-        let pairs = Vec::from_iter(sources.iter().map(|from| &from.pairs[..]));
         let remote = lists.group(0, &pairs, |source, place| {
             let teller = if source < told.len() { source as u32 } else { EXACT };
             Entry::new(precision, sources[source].squared[place], teller, place)
         });
-        let tied_in = |(squared, entries): &mut (Vec<f64>, Vec<Entry>), (at, &position): (usize, &u32)| {
-            entries.clear();
-            let rounded = remote.of(position).iter().filter(|entry| entry.source != EXACT);
-            // Nothing that is nearer than every rounded distance can tie with one.
-            if let Some(least) = rounded.map(|entry| entry.bits).min() {
+        let tied_in = |rows: Range<usize>| {
+            let (mut squared, mut entries, mut tied) = (Vec::new(), Vec::new(), Vec::new());
+            for at in rows {
+                let remote = remote.of(lists.rows()[at]);
+                let rounded = remote.iter().filter(|entry| entry.source != EXACT);
+                // Nothing that is nearer than every rounded distance can tie with one.
+                let Some(least) = rounded.map(|entry| entry.bits).min() else { continue };
                 let exact = |squared: f64| Entry::new(precision, squared, EXACT, 0);
-                lists.far_end(at, &index, squared, |_, nearest| exact(nearest).bits < least);
-                let all = remote.of(position).iter().copied().chain(squared.iter().copied().map(exact));
-                entries.extend(all.filter(|entry| entry.bits >= least));
-                entries.sort();
+                lists.far_end(at, &index, Accuracy::Rounded, &mut squared, |_, nearest| {
+                    exact(nearest).bits < least
+                });
+                remote.clone_into(&mut entries);
+                entries.extend(squared.iter().copied().map(exact));
+                add_ties(&mut entries, remote.len(), &mut tied);
             }
-            let mixed = entries
-                .chunk_by(|a, b| a.bits == b.bits)
-                .filter(|run| run[0].source != run[run.len() - 1].source);
-            Vec::from_iter(mixed.flatten().filter(|entry| entry.source != EXACT).copied())
+            tied
         };
-        let tied: Vec<Entry> =
-            lists.rows().par_iter().enumerate().map_init(Default::default, tied_in).flatten_iter().collect();
-        tied.into_iter().for_each(|entry| told[entry.source as usize].tied.push(entry.place.into()));
+        tied.par_extend(lists.chunks().flat_map_iter(tied_in));
+        tied.drain(..).for_each(|entry| places[entry.source as usize].push(entry.place.into()));
     }
+    drop(pairs);
+    told.iter_mut().zip(places).for_each(|(from, places)| from.tied = places);
 
     let requests = told.iter_mut().filter(|from| !from.tied.is_empty()).map(|from| {
         from.tied.sort_unstable();
@@ -74,6 +83,18 @@ pub fn merge(context: Context) -> Result<TaskOutput> {
     told.extend(found);
     GATHERED.write(context.files, (0..).zip(told))?;
     Ok(TaskOutput::default())
+}
+
+/// Adds to `tied` the rounded `entries` that equal one from another source. Only the first `remote` may be rounded.
+fn add_ties(entries: &mut [Entry], remote: usize, tied: &mut Vec<Entry>) {
+    let recurs =
+        |at: usize| entries[at + 1..].iter().fold(false, |any, later| any | (later.bits == entries[at].bits));
+    if remote > COMPARED_MAX || (0..remote).any(recurs) {
+        entries.sort_unstable();
+        let runs = entries.chunk_by(|a, b| a.bits == b.bits);
+        let mixed = runs.filter(|run| run[0].source != run[run.len() - 1].source);
+        tied.extend(mixed.flatten().filter(|entry| entry.source != EXACT));
+    }
 }
 
 /// The `Resolve` stage.

@@ -9,20 +9,17 @@ use kestrel_task::messages::{
 };
 use kestrel_task::{Result, Scoring, TaskOutput};
 use rayon::prelude::*;
-use rustc_hash::FxHashMap;
 
 use super::fingerprints::{candidates, fingerprint_bits, hash, request, resolve};
+use super::number_table::{ABSENT, NumberTable};
 use super::ranks::histogram;
 use super::wants::owners;
-use super::{RowGroup, damaged, open_rows, read_state, row_groups, scoring};
+use super::{RowGroup, damaged, open_rows, read_state, row_groups, scoring, sort_by_key};
 use crate::Context;
 
 /// The low bits that are dropped from a neighbour's k-distance. Four bits of its fraction remain, so it is good to
 /// 3%, a mean of twenty is good to 0.5%, and it travels in less than a byte.
 const ROUNDED_BITS: u32 = 19;
-
-/// Stands for a foreign point until all of them are known.
-const FOREIGN: u32 = u32::MAX;
 
 /// The middle of the k-distances that share this one's leading bits. Zero stays zero.
 pub fn rounded(k_distance: f32) -> f32 {
@@ -73,9 +70,9 @@ fn number_neighbours(noted: &Owners, groups: &[RowGroup], ids: &[u64]) -> Result
     let own = NumberTable::of(ids, 0);
     let look_up = |group: &RowGroup| {
         let mut dictionary = group.file.dictionary(group.number).map_err(damaged)?;
-        let numbers = Vec::from_iter(dictionary.iter().map(|&id| own.get(id)));
+        let numbers = own.numbers(&dictionary);
         let mut found = numbers.iter();
-        dictionary.retain(|_| found.next() == Some(&FOREIGN));
+        dictionary.retain(|_| found.next() == Some(&ABSENT));
         Ok((Numbers(numbers), dictionary))
     };
     let (mut dictionaries, unknown): (Vec<_>, Vec<_>) =
@@ -83,12 +80,12 @@ fn number_neighbours(noted: &Owners, groups: &[RowGroup], ids: &[u64]) -> Result
     drop(own);
 
     let mut foreign_ids = unknown.concat();
-    foreign_ids.par_sort_unstable();
+    sort_by_key(&mut foreign_ids, |&id| id);
     foreign_ids.dedup();
     let foreign = NumberTable::of(&foreign_ids, ids.len() as u32);
     dictionaries.par_iter_mut().zip(unknown).for_each(|(Numbers(numbers), ids)| {
-        let blanks = numbers.iter_mut().filter(|number| **number == FOREIGN);
-        blanks.zip(ids).for_each(|(number, id)| *number = foreign.get(id));
+        let blanks = numbers.iter_mut().filter(|number| **number == ABSENT);
+        blanks.zip(foreign.numbers(&ids)).for_each(|(blank, number)| *blank = number);
     });
     Ok(Numbering { dictionaries, owners: owners(noted, foreign_ids.len())?, foreign_ids })
 }
@@ -104,7 +101,7 @@ struct Wanted {
 fn by_owner(numbering: &Numbering) -> Vec<Wanted> {
     let points = numbering.owners.iter().zip(&numbering.foreign_ids).zip(0u32..);
     let mut points = Vec::from_iter(points.map(|((&owner, &id), place)| (owner, hash(id), place)));
-    points.par_sort_unstable();
+    sort_by_key(&mut points, |&(owner, hash, _)| u128::from(owner) << 64 | u128::from(hash));
     let wanted = |points: &[(u32, u64, u32)]| {
         let (hashes, places) = points.iter().map(|&(_, hash, place)| (hash, place)).unzip();
         Wanted { owner: points[0].0, hashes, places }
@@ -116,7 +113,7 @@ fn by_owner(numbering: &Numbering) -> Vec<Wanted> {
 pub fn answer(context: Context) -> Result<TaskOutput> {
     let (own, dropped) = (read_state(context, OWN_K_DISTANCES)?, dropped_bits(context));
     let mut points = Vec::from_iter(own.ids.iter().map(|&id| hash(id)).zip(0u32..));
-    points.par_sort_unstable_by_key(|point| point.0);
+    sort_by_key(&mut points, |point| point.0);
     let (hashes, numbers): (Vec<u64>, Vec<u32>) = points.into_iter().unzip();
 
     let reply = |(asker, request)| {
@@ -174,28 +171,4 @@ impl Neighbours {
         });
         Ok(Self { k_distances, dictionaries, owners })
     }
-}
-
-/// From id to number, in parts that threads can build side by side.
-struct NumberTable(Vec<FxHashMap<u64, u32>>);
-
-impl NumberTable {
-    fn of(ids: &[u64], first: u32) -> Self {
-        let parts = rayon::current_num_threads().next_power_of_two();
-        let build = |part| {
-            let mut numbers = FxHashMap::with_capacity_and_hasher(ids.len() / parts, Default::default());
-            numbers.extend(ids.iter().copied().zip(first..).filter(|&(id, _)| part_of(id, parts) == part));
-            numbers
-        };
-        Self((0..parts).into_par_iter().map(build).collect())
-    }
-
-    /// [`FOREIGN`] if the id is not here.
-    fn get(&self, id: u64) -> u32 {
-        self.0[part_of(id, self.0.len())].get(&id).copied().unwrap_or(FOREIGN)
-    }
-}
-
-fn part_of(id: u64, parts: usize) -> usize {
-    (id.wrapping_mul(0xD6E8_FEB8_6659_FD93) >> 40) as usize & (parts - 1)
 }

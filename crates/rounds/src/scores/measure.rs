@@ -133,14 +133,22 @@ impl Reader<'_> {
         farthest_listing: &mut [f32],
     ) -> Measured {
         let (stand_in, group_width) = (k_distance.min(self.scale), self.scale / self.duplicate_ratio);
-        let (mut sum, mut narrow_sum, mut lists_a_group, mut is_listed_back) = (0.0, 0.0, false, false);
+        let (mut sum, mut least, mut is_listed_back) = (0.0, f32::INFINITY, false);
         for (&slot, &distance) in slots.iter().zip(distances) {
             let other = theirs[slot as usize];
-            let is_group = other * self.duplicate_ratio < stand_in;
-            sum += f64::from(if is_group { stand_in } else { other });
-            narrow_sum += f64::from(if other < group_width { group_width } else { other });
-            lists_a_group |= is_group;
+            sum += f64::from(other);
+            least = if other < least { other } else { least };
             is_listed_back |= (distance < other) & (distance > self.vouching_share * k_distance);
+        }
+        let is_group = |other: f32| other * self.duplicate_ratio < stand_in;
+        let (lists_a_group, mut narrow_sum) = (is_group(least), sum);
+        // Few lists hold a near-duplicate, so only those are summed again.
+        if lists_a_group || least < group_width {
+            (sum, narrow_sum) = (0.0, 0.0);
+            for other in slots.iter().map(|&slot| theirs[slot as usize]) {
+                sum += f64::from(if is_group(other) { stand_in } else { other });
+                narrow_sum += f64::from(if other < group_width { group_width } else { other });
+            }
         }
         let own = f64::from(k_distance);
         let [mean, narrow_mean] = [sum, narrow_sum].map(|sum| sum / slots.len() as f64);

@@ -21,6 +21,7 @@ mod fingerprints;
 mod groups;
 mod lof;
 mod measure;
+mod number_table;
 mod ranks;
 mod wants;
 
@@ -28,6 +29,7 @@ use std::ops::Range;
 
 use kestrel_tables::StoredRows;
 use kestrel_task::{Channel, Kind, Metric, Result, RowsFile, Scoring, TaskError};
+use rayon::prelude::*;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
@@ -90,6 +92,14 @@ fn scoring(context: Context) -> Scoring {
 /// A ratio of lengths, as one of the job's distances. A cosine distance goes as the square of a length.
 fn in_metric(context: Context, ratio: f32) -> f32 {
     if context.spec.metric == Metric::Cosine { ratio * ratio } else { ratio }
+}
+
+/// An unstable sort. On one thread the standard library's is faster than rayon's.
+fn sort_by_key<T: Send, K: Ord>(values: &mut [T], key: impl Fn(&T) -> K + Sync) {
+    match rayon::current_num_threads() {
+        1 => values.sort_unstable_by_key(key),
+        _ => values.par_sort_unstable_by_key(key),
+    }
 }
 
 fn damaged(error: impl std::fmt::Display) -> TaskError {

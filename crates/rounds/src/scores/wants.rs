@@ -1,13 +1,12 @@
 //! Remembering which region each foreign point in a region's lists belongs to.
 
 use std::cmp::Reverse;
-use std::collections::BTreeMap;
 
 use kestrel_codec::{read_numbers, write_numbers};
 use kestrel_task::Result;
 use kestrel_task::messages::{OWNERS, Owners, PossibleAnchors};
-use rayon::prelude::*;
 
+use super::sort_by_key;
 use crate::Context;
 
 /// The points of other regions that are in this region's final lists. Scoring needs a number about each.
@@ -27,14 +26,17 @@ impl Wants {
         if context.spec.scores.is_none() || self.0.is_empty() && anchors.is_empty() {
             return Ok(());
         }
-        self.0.par_sort_unstable();
+        sort_by_key(&mut self.0, |&(id, region)| u128::from(id) << 32 | u128::from(region));
         self.0.dedup();
-        let mut counts = BTreeMap::<u32, u32>::new();
-        self.0.iter().for_each(|&(_, region)| *counts.entry(region).or_default() += 1);
-        let mut regions = Vec::from_iter(counts.keys().copied());
-        regions.sort_by_key(|region| Reverse(counts[region]));
-        let place_of = BTreeMap::from_iter(regions.iter().copied().zip(0..));
-        let places = write_numbers(&Vec::from_iter(self.0.iter().map(|(_, region)| place_of[region])));
+        let mut counts = vec![0; self.0.iter().map(|&(_, region)| region as usize + 1).max().unwrap_or(0)];
+        self.0.iter().for_each(|&(_, region)| counts[region as usize] += 1);
+        let mut regions =
+            Vec::from_iter((0..counts.len() as u32).filter(|&region| counts[region as usize] > 0));
+        regions.sort_by_key(|&region| Reverse(counts[region as usize]));
+        let mut place_of = vec![0; counts.len()];
+        regions.iter().zip(0..).for_each(|(&region, place)| place_of[region as usize] = place);
+        let places =
+            write_numbers(&Vec::from_iter(self.0.iter().map(|&(_, region)| place_of[region as usize])));
         OWNERS.write(context.files, [(0, Owners { count: self.0.len() as u32, regions, places, anchors })])
     }
 }

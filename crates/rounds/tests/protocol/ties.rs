@@ -35,6 +35,27 @@ fn every_division_of_a_lattice_gives_the_lists_of_one_region() {
     });
 }
 
+/// A faint last coordinate parts distances that stay equal as float32 values, in which form the home lists store them.
+/// In the largest and the smallest unit, those values overflow or have few bits.
+#[test]
+fn distances_that_round_alike_are_ranked_by_their_exact_values() {
+    [(1, 1.0), (2, 1.0), (2, 1e-40), (3, 1.0), (10, f32::MAX)].into_par_iter().for_each(|(dim, unit)| {
+        let random = &mut Random(dim as u64);
+        let (flat, mut points) = (lattice(random, dim, 1), Points::with_capacity(dim + 1, 0));
+        let largest = flat.coords.iter().copied().fold(0.0, f32::max);
+        for (row, &id) in flat.ids.iter().enumerate() {
+            let vector = flat.vector(row).iter().copied().chain([random.below(8) as f32 * 1e-4]);
+            points.push(
+                id,
+                &Vec::from_iter(vector.map(|x| if unit > 1.0 { x / largest * unit } else { x * unit })),
+            );
+        }
+        let job = run_in_segments(Exchange::Sketch, &points, 7, (1, 3));
+        assert!(job.forecast().layout.has_scouts());
+        assert_eq!(job.digest(), run(&points, 1).digest(), "{dim} dimensions, in units of {unit}");
+    });
+}
+
 /// A single point whose nearest vector is much repeated has its whole list there, perhaps across a border.
 #[test]
 fn a_repeated_vector_can_fill_a_strangers_list() {

@@ -125,8 +125,7 @@ pub(super) fn stages(spec: &JobSpec, layout: Option<Layout>) -> Vec<StageSpec> {
 pub(super) fn optional_stages(spec: &JobSpec, layout: Layout) -> Vec<StageSpec> {
     use Input::{Every, Shuffle, Own, Region};
     use {Kind as K, Stage as S};
-    let has_sketches = spec.queries.is_none() && layout.regions > 1 && layout.exchange == Exchange::Sketch;
-    if !(has_sketches && layout.is_divided() && layout.segments == 1) {
+    if spec.queries.is_some() || !layout.has_scouts() {
         return Vec::new();
     }
     let scout = |name, round, inputs: &[&[Input]], leads| {

@@ -134,7 +134,8 @@ pub struct IndexSlice {
     pub skeleton: Vec<u8>,
 }
 
-/// From `home` or `search` to the segment's later tasks, keyed by part.
+/// From `home` or `search` to the segment's later tasks. Positions are keyed by part. In a job that
+/// [has scouts](crate::Layout::has_scouts), distances follow under as many more keys.
 pub const HOME_LISTS: Channel<HomeLists> = Channel::new(Kind::HomeLists);
 /// What `search` found in the region's other segments, for the same tasks, keyed by part.
 pub const SEGMENT_MATCHES: Channel<RemoteNeighbours> = Channel::new(Kind::SegmentMatches);
@@ -145,9 +146,9 @@ pub struct HomeLists {
     /// The positions of those points, ascending.
     #[serde(with = "raw")]
     pub rows: Vec<u32>,
-    /// The positions of their neighbours, nearest first and equally many for each. Distances are computed again.
+    /// A number for each of their neighbours, nearest first and equally many for each: its position, or the bits of its float32 distance.
     #[serde(with = "raw")]
-    pub neighbours: Vec<u32>,
+    pub values: Vec<u32>,
 }
 
 /// From `home` or `search` to the segment's `sketch` or `send`, under key 0.
