@@ -1,0 +1,4 @@
+# The full load on 400 separate machines, with scouts
+
+**The question,** written before any machine was borrowed. 100 machines exchange 1.4 when calm, so they have room that the full load lacks, and the replay has the regions of an older plan.
+What does the full load exchange with today's plan and sides, how even are its regions, and what do its barriers and one loss cost? Only the full load has those borders.
