@@ -237,13 +237,15 @@ impl Record {
     }
 }
 
-/// Nodes are numbered from zero, and one that ran no task still has its number.
+/// The machines that ran tasks, and the coordinator's, which in a job this large runs none.
 pub fn machine_count(report: &Report) -> u32 {
     let names = BTreeSet::from_iter(report.timeline.iter().map(|span| &span.node));
     let number = |name: &&String| {
         name.split(|c: char| !c.is_ascii_digit()).find_map(|digits| digits.parse::<u32>().ok())
     };
-    names.iter().filter_map(number).max().map_or(0, |last| last + 1).max(names.len() as u32)
+    let count = names.len() as u32;
+    // Nodes are numbered from zero, so a gap shows that one ran no task.
+    count + u32::from(names.iter().filter_map(number).any(|number| number >= count))
 }
 
 fn ratio_of_sums(pairs: impl Iterator<Item = [f64; 2]>) -> Option<f64> {
@@ -291,7 +293,19 @@ fn scaled_plan(plan: &PlanSummary, regions: u32, growth: f64, bytes: f64) -> Pla
 
 /// A report keeps only its longest attempts. The CPU time of a round that is not in those goes evenly to its other tasks.
 fn costs(report: &Report, graph: &Graph, first: &BTreeMap<TaskId, &Span>) -> BTreeMap<Stage, Vec<Cost>> {
-    let mut costs = BTreeMap::new();
+    let (mut costs, mut scouts) = (BTreeMap::new(), BTreeMap::<TaskId, Vec<&Span>>::new());
+    for span in first.values().filter(|span| span.task != span.task.served()) {
+        scouts.entry(span.task.served()).or_default().push(span);
+    }
+    // A part that only sifted leads would have taken about as long as their scout.
+    let unaided = |span: &Span, is_redo: bool| {
+        let mut earlier = scouts.get(&span.task).into_iter().flatten().filter(|scout| scout.end <= span.start);
+        match earlier.next_back() {
+            None => Some(span.cpu_seconds),
+            Some(scout) => (is_redo == (scout.task.stage == Stage::ScoutRematch))
+                .then(|| scout.cpu_seconds / light::scouting_and_sifting(span.task.stage, true)[0]),
+        }
+    };
     for round in &report.rounds {
         let spans =
             Vec::from_iter(report.timeline.iter().filter(|span| round.stages.contains(&span.task.stage)));
@@ -300,7 +314,7 @@ fn costs(report: &Report, graph: &Graph, first: &BTreeMap<TaskId, &Span>) -> BTr
         let short = Cost { cpu_seconds: unlisted_seconds.max(0.0) / unlisted as f64, ..Cost::default() };
         for &stage in &round.stages {
             let listed = |span: &&Span| Cost {
-                cpu_seconds: span.cpu_seconds,
+                cpu_seconds: unaided(span, false).unwrap_or(span.cpu_seconds),
                 shortened_seconds: None,
                 waits: span.waits,
             };
@@ -313,7 +327,7 @@ fn costs(report: &Report, graph: &Graph, first: &BTreeMap<TaskId, &Span>) -> BTr
         report.timeline.iter().filter(|span| span.task.stage == Stage::Match && span.ending == Ending::Done)
     {
         if span.start > first[&span.task].end {
-            matches[span.task.index as usize].shortened_seconds = Some(span.cpu_seconds);
+            matches[span.task.index as usize].shortened_seconds = unaided(span, true);
         }
     }
     costs
