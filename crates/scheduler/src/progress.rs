@@ -130,8 +130,11 @@ pub fn seconds_left(job: &Job, regions: &Regions, budget: &Budget) -> Option<f64
         total += even.max(last);
     }
     let is_part = |need: &Need| job.graph.spec(need.task.stage).width == Width::Parts;
-    let (even, last) =
-        phase(&mut job.needs.all().iter().filter(|need| overlaps(need)), outlook(job, regions).0, &is_part);
+    let (even, last) = phase(
+        &mut job.needs.all().iter().filter(|need| overlaps(need)),
+        outlook(job, regions, None).0,
+        &is_part,
+    );
     // Until stealing has begun, a late region is taken to get one helper, if there is room for that.
     let copy_bytes = 2.0 * job.setup.spec.input_bytes() as f64 / f64::from(job.graph.regions());
     let will_steal =

@@ -19,6 +19,9 @@ use crate::regions::{Regions, helping_tasks, parts_of, returned_share, state_inp
 use crate::replicas::Replicas;
 use crate::scouts::has_scouts;
 
+/// What the job gains when its last search at home ends a second sooner. Simulated; see `journal/four-hundred-machines.md`.
+const AWAITED_GAIN_SHARE: f64 = 0.3;
+
 /// The parts of one region that have not begun, and who is expected to run them.
 #[derive(Default)]
 pub struct Backlog {
@@ -58,8 +61,7 @@ impl Backlog {
     }
 }
 
-/// Plans greedily: the node that would end last gets help, again and again, while the budget lasts. So regions that
-/// are equally late share the room evenly. The plan is cut where the time saved most exceeds the price of the bytes.
+/// Gives helpers to the last searches at home, then to the regions that would end last, and then to those that are rebuilt.
 pub fn recruit_helpers(
     job: &Job,
     regions: &mut Regions,
@@ -67,74 +69,147 @@ pub fn recruit_helpers(
     budget: &Budget,
     job_seconds: impl FnOnce(&Regions) -> f64,
 ) {
-    let mut idle = idle_nodes(job, regions, replicas);
+    let idle = idle_nodes(job, regions, replicas);
     let has_parts = |spec: &StageSpec| spec.width == Width::Parts && job.needs.has_stage(spec.stage);
     let has_room = budget.room(true) > 0.0 || regions.teams.iter().any(|team| team.is_time_first);
     if idle.is_empty() || !has_room || !job.graph.stages().iter().any(has_parts) {
         return;
     }
-    let (mut loads, mut backlogs) = outlook(job, regions);
-    let shares = backlogs.iter().filter(|_| has_scouts(job)).flat_map(|backlog| &backlog.shares);
-    let engaged = HashSet::<_>::from_iter(shares.filter(|share| share.1 > 0.0).map(|share| share.0));
-    let is_searching =
-        |region| parts_of(job, region).next().is_some_and(|part| part.task.stage == Stage::Search);
-    let searching = (0..job.graph.regions()).filter(|region| is_searching(*region)).count();
-    let are_few_searching = searching as f64 <= (AWAITED_SHARE_MAX * f64::from(job.graph.regions())).ceil();
     let discount = f64::from(job.graph.regions().min(FULL_PRICE_REGIONS)) / f64::from(FULL_PRICE_REGIONS);
     let price =
         discount * TIME_SHARE_PER_REPLICATION * job_seconds(regions) / job.setup.spec.input_bytes() as f64;
-    let end = |loads: &Loads| loads.last().map_or(0.0, |(_, end)| end);
-    let (first_end, mut thefts, mut spent, mut paid) =
-        (end(&loads), Vec::new(), regions.later_leads_bytes(job), 0.0);
-    let (mut best_count, mut best_profit) = (0, SLACK_SECONDS);
-    while let Some((victim, _)) = loads.last().filter(|_| thefts.len() < THEFTS_PLANNED_MAX) {
-        let shares = (0..).zip(&backlogs).filter_map(|(at, backlog)| Some((at, backlog.share_of(victim)?)));
-        let Some((region, _)) = shares.max_by(|a, b| a.1.total_cmp(&b.1)) else { break };
-        let (backlog, team) = (&mut backlogs[region as usize], &regions.teams[region as usize]);
-        // The size of a copy is a guess until the region has been indexed once.
-        if state_inputs(job, parts_of(job, region)).iter().any(|id| is_unindexed(job, *id)) {
-            break;
-        }
-        let tasks = helping_tasks(job, region);
-        let files = state_inputs(job, &tasks);
-        let price = match team.is_recovering {
-            true => RECOVERY_DISCOUNT * price,
-            false if spent > budget.room_beside_losses() => RESERVE_PREMIUM * price,
-            false => price,
-        };
-        let setup_seconds = |bytes| SETUP_PER_COPY * job.times.copy_seconds(bytes);
-        let holders = BTreeSet::from_iter(files.iter().flat_map(|id| job.readable_holders(*id)));
-        let all_bytes: f64 = files.iter().map(|id| job.expected_bytes(*id)).sum();
-        let lacking =
-            |node| if holders.contains(&node) { replicas.lacking_bytes(&files, node) } else { all_bytes };
-        let part = backlog.parts.first().copied().unwrap_or(0.0);
-        let cost =
-            |node: NodeId| loads.end_with(node, setup_seconds(lacking(node)) + part) + price * lacking(node);
-        let outsiders = idle.iter().copied().filter(|node| backlog.share_of(*node).is_none());
-        // A node that merely waits for its own parts would leave before its copy had paid, unless it waits for this region.
-        let is_awaited = team.is_recovering || are_few_searching && is_searching(region);
-        let outsiders = outsiders.filter(|node| is_awaited || !engaged.contains(node));
-        let Some(thief) = outsiders.min_by_key(|node| cost(*node).to_bits()) else { break };
-
-        // More room may be kept for the helpers' output, but only this one's share is paid for.
-        let (members, written) = (backlog.shares.len(), state_written(job, tasks.iter()));
-        spent += lacking(thief) + written * (returned_share(job, members + 1) - returned_share(job, members));
-        paid += price * (lacking(thief) + written / (members * (members + 1)) as f64);
-        loads.add(thief, setup_seconds(lacking(thief)));
-        backlog.shares.push((thief, 0.0));
-        backlog.deal(job, &mut loads);
-        if backlog.share_of(thief) == Some(0.0) || spent > team.room(budget) {
-            break;
-        }
-        idle.retain(|node| *node != thief);
-        thefts.push((region, thief));
-        let profit = first_end - end(&loads) - paid;
-        if profit > best_profit {
-            (best_count, best_profit) = (thefts.len(), profit);
-        }
+    let recruiter = Recruiter { job, regions, replicas, budget, idle, price };
+    // Each plan counts on the whole of the room, so only one is carried out at a time.
+    let mut thefts = if are_few_searching(job) { recruiter.plan(Some(Stage::Search)) } else { Vec::new() };
+    if thefts.is_empty() {
+        thefts = recruiter.plan(None);
     }
-    for &(region, thief) in &thefts[..best_count] {
-        regions.teams[region as usize].add_helper(thief);
+    if thefts.is_empty() {
+        thefts = recruiter.plan_rebuilds();
+    }
+    thefts.into_iter().for_each(|(region, thief)| regions.teams[region as usize].add_helper(thief));
+}
+
+/// Whether only a few regions have yet to be searched. The last parts of most others wait for their sketches.
+fn are_few_searching(job: &Job) -> bool {
+    let searches = job.needs.among(Stage::Search, 0..u32::MAX);
+    let searching = searches.chunk_by(|a, b| a.region == b.region).count();
+    has_scouts(job)
+        && searching > 0
+        && searching as f64 <= (AWAITED_SHARE_MAX * f64::from(job.graph.regions())).ceil()
+}
+
+/// What one step's recruiting goes by.
+struct Recruiter<'a> {
+    job: &'a Job,
+    regions: &'a Regions,
+    replicas: &'a Replicas<'a>,
+    budget: &'a Budget,
+    idle: Vec<NodeId>,
+    /// The seconds that a byte must save.
+    price: f64,
+}
+
+impl Recruiter<'_> {
+    /// Plans greedily: the node that would end last gets help, again and again, while the budget lasts. So regions that
+    /// are equally late share the room evenly. The plan is cut where the time saved most exceeds the price of the bytes.
+    ///
+    /// With a `stage`, only the end of that counts.
+    fn plan(&self, stage: Option<Stage>) -> Vec<(u32, NodeId)> {
+        let Recruiter { job, regions, replicas, budget, price, .. } = *self;
+        let ((mut loads, mut backlogs), mut idle) = (outlook(job, regions, stage), self.idle.clone());
+        let shares = backlogs.iter().filter(|_| has_scouts(job)).flat_map(|backlog| &backlog.shares);
+        let engaged = HashSet::<_>::from_iter(shares.filter(|share| share.1 > 0.0).map(|share| share.0));
+        let end = |loads: &Loads| loads.last().map_or(0.0, |(_, end)| end);
+        let (first_end, mut thefts, mut spent, mut paid) =
+            (end(&loads), Vec::new(), regions.later_leads_bytes(job), 0.0);
+        let (mut best_count, mut best_profit) = (0, SLACK_SECONDS);
+        while let Some((victim, _)) = loads.last().filter(|_| thefts.len() < THEFTS_PLANNED_MAX) {
+            let shares =
+                (0..).zip(&backlogs).filter_map(|(at, backlog)| Some((at, backlog.share_of(victim)?)));
+            let Some((region, _)) = shares.max_by(|a, b| a.1.total_cmp(&b.1)) else { break };
+            let (backlog, team) = (&mut backlogs[region as usize], &regions.teams[region as usize]);
+            // The size of a copy is a guess until the region has been indexed once.
+            if state_inputs(job, parts_of(job, region)).iter().any(|id| is_unindexed(job, *id)) {
+                break;
+            }
+            let tasks = helping_tasks(job, region);
+            let files = state_inputs(job, &tasks);
+            let price = match team.is_recovering {
+                true => RECOVERY_DISCOUNT * price,
+                false if spent > budget.room_beside_losses() => RESERVE_PREMIUM * price,
+                false => price,
+            };
+            let setup_seconds = |bytes| SETUP_PER_COPY * job.times.copy_seconds(bytes);
+            let holders = BTreeSet::from_iter(files.iter().flat_map(|id| job.readable_holders(*id)));
+            let all_bytes: f64 = files.iter().map(|id| job.expected_bytes(*id)).sum();
+            let lacking =
+                |node| if holders.contains(&node) { replicas.lacking_bytes(&files, node) } else { all_bytes };
+            let part = backlog.parts.first().copied().unwrap_or(0.0);
+            let cost = |node: NodeId| {
+                loads.end_with(node, setup_seconds(lacking(node)) + part * job.stragglers.drag(node))
+                    + price * lacking(node)
+            };
+            let outsiders = idle.iter().copied().filter(|node| backlog.share_of(*node).is_none());
+            // A node that merely waits for its own parts would leave before its copy had paid, unless it waits for this region.
+            let is_awaited = team.is_recovering || stage.is_some();
+            let outsiders = outsiders.filter(|node| is_awaited || !engaged.contains(node));
+            let Some(thief) = outsiders.min_by_key(|node| cost(*node).to_bits()) else { break };
+
+            // More room may be kept for the helpers' output, but only this one's share is paid for.
+            let (members, written) = (backlog.shares.len(), state_written(job, tasks.iter()));
+            spent +=
+                lacking(thief) + written * (returned_share(job, members + 1) - returned_share(job, members));
+            paid += price * (lacking(thief) + written / (members * (members + 1)) as f64);
+            loads.add(thief, setup_seconds(lacking(thief)));
+            backlog.shares.push((thief, 0.0));
+            backlog.deal(job, &mut loads);
+            if backlog.share_of(thief) == Some(0.0) || spent > team.room(budget) {
+                break;
+            }
+            idle.retain(|node| *node != thief);
+            thefts.push((region, thief));
+            let profit = (first_end - end(&loads)) * stage.map_or(1.0, |_| AWAITED_GAIN_SHARE) - paid;
+            if profit > best_profit {
+                (best_count, best_profit) = (thefts.len(), profit);
+            }
+        }
+        thefts.truncate(best_count);
+        thefts
+    }
+
+    /// While most nodes stand idle, a lost region gets a scout for each part, if there is room. All wait for it, and a part
+    /// often takes twice its estimate, so a second turn of the same scouts costs more than [`Self::plan`] can tell.
+    fn plan_rebuilds(&self) -> Vec<(u32, NodeId)> {
+        let Recruiter { job, regions, replicas, budget, .. } = *self;
+        let lost = Vec::from_iter((0..).zip(&regions.teams).filter(|(_, team)| team.is_time_first));
+        let helpers = regions.teams.iter().flat_map(|team| team.helpers.iter().copied());
+        let taken = HashSet::<_>::from_iter(helpers.chain(job.attempts.wanted().map(|attempt| attempt.node)));
+        let mut free = Vec::from_iter(self.idle.iter().copied().filter(|node| !taken.contains(node)));
+        if lost.is_empty() || 2 * free.len() < job.fit_nodes().count() {
+            return Vec::new();
+        }
+        free.sort_by_cached_key(|node| job.stragglers.drag(*node).to_bits());
+        let (mut free, mut thefts) = (free.into_iter(), Vec::new());
+        let mut room = budget.room(true) - regions.later_leads_bytes(job);
+        // One that has no scouts is not worth any, or has yet to be indexed.
+        for (region, team) in lost.into_iter().filter(|(_, team)| !team.helpers.is_empty()) {
+            let mut tasks = helping_tasks(job, region);
+            let files = state_inputs(job, &tasks);
+            tasks.retain(|task| {
+                job.attempts.wanted().all(|each| each.need.task.served() != task.task.served())
+            });
+            let parts =
+                tasks.chunk_by(|a, b| a.task.stage == b.task.stage).map(<[_]>::len).max().unwrap_or(0);
+            for thief in free.by_ref().take(parts.saturating_sub(team.members().count())) {
+                room -= replicas.lacking_bytes(&files, thief);
+                if room < 0.0 {
+                    return thefts;
+                }
+                thefts.push((region, thief));
+            }
+        }
+        thefts
     }
 }
 
@@ -166,8 +241,10 @@ fn idle_nodes(job: &Job, regions: &Regions, replicas: &Replicas) -> Vec<NodeId> 
     job.nodes.ids().filter(is_idle).collect()
 }
 
-/// Every node's work on parts with the teams as they are, and each region's backlog.
-pub fn outlook(job: &Job, regions: &Regions) -> (Loads, Vec<Backlog>) {
+/// Every node's work on parts with the teams as they are, and each region's backlog: in one `stage`, or in all.
+pub fn outlook(job: &Job, regions: &Regions, stage: Option<Stage>) -> (Loads, Vec<Backlog>) {
+    let parts =
+        |region| parts_of(job, region).filter(move |part| stage.is_none_or(|stage| part.task.stage == stage));
     let mut loads = Loads::new(job);
     // What an unfit node is running will be run again elsewhere.
     let running = job.attempts.wanted().filter(|attempt| job.is_fit(attempt.node));
@@ -177,14 +254,14 @@ pub fn outlook(job: &Job, regions: &Regions) -> (Loads, Vec<Backlog>) {
         let shares = team.members().filter(|node| job.is_worth_waiting_for(*node)).map(|node| (node, 0.0));
         let mut backlog = Backlog { shares: shares.collect(), ..Backlog::default() };
         let owner = team.owner.filter(|owner| job.is_worth_waiting_for(*owner));
-        for need in parts_of(job, region) {
+        for need in parts(region) {
             match (running.get(&need.task), owner) {
                 (Some(attempt), _) => loads.add(attempt.node, job.seconds_left_of(attempt)),
                 (None, Some(owner)) if need.has_leads => loads.add(owner, job.times.seconds(need)),
                 (None, _) => backlog.parts.push(job.times.seconds(need)),
             }
         }
-        if let Some(part) = parts_of(job, region).find(|part| has_scouts(job) && !part.has_leads) {
+        if let Some(part) = parts(region).find(|part| has_scouts(job) && !part.has_leads) {
             let share = job.times.seconds(&part.with_leads()) / job.times.seconds(part);
             backlog.sifter = owner.map(|owner| (owner, share.min(1.0)));
         }

@@ -37,6 +37,8 @@ pub struct Speed {
     due: f64,
     /// When its worker last told its meters, and their CPU and computing time.
     reading: Option<[f64; 3]>,
+    /// The CPU time and the computing time of all the readings in which it computed.
+    metered: [f64; 2],
     starved_readings: u32,
     /// The time that those readings cover.
     starved_seconds: f64,
@@ -99,6 +101,8 @@ pub struct Stragglers {
     /// Over all nodes, to tell a slow node from a busy cluster.
     computing_total: f64,
     cpu_total: f64,
+    /// The sum of every node's [`Speed::metered`].
+    metered: [f64; 2],
     /// The share of a core that busy workers have been getting lately.
     usual_share: f64,
     /// For each stage, the speculative attempts that lost to the first.
@@ -124,6 +128,13 @@ impl Stragglers {
     fn speed_mut(&mut self, node: NodeId) -> &mut Speed {
         self.speeds.resize(self.speeds.len().max(node as usize + 1), Speed::default());
         &mut self.speeds[node as usize]
+    }
+
+    /// How many times longer than usual the node has taken to get a second of its core, over the whole job. A machine
+    /// that shares its core with busy neighbours goes on doing so.
+    pub fn drag(&self, node: NodeId) -> f64 {
+        let ([cpu, computing], [all_cpu, all_computing]) = (self[node].metered, self.metered);
+        if cpu > 0.0 { computing / cpu * all_cpu / all_computing } else { 1.0 }
     }
 
     /// After a pause of the coordinator's own, nobody is to blame for the silence.
@@ -268,6 +279,9 @@ impl Stragglers {
         let mut is_starved = false;
         if computing > 0.5 * seconds.max(1e-3) {
             let share = (cpu / computing).min(self.threads).min(METERED_CORES_MAX);
+            for sums in [&mut speed.metered, &mut self.metered] {
+                *sums = [sums[0] + share.min(1.0) * computing, sums[1] + computing];
+            }
             // The reading becomes part of the usual, so that a stall of the whole cluster accuses no node for long.
             self.usual_share += USUAL_SHARE_SMOOTHING * (share - self.usual_share);
             speed.relative_share = Some(share / self.usual_share.max(f64::MIN_POSITIVE));
@@ -276,8 +290,9 @@ impl Stragglers {
         speed.starved_readings = if is_starved { speed.starved_readings + 1 } else { 0 };
         speed.starved_seconds = if is_starved { speed.starved_seconds + seconds } else { 0.0 };
         // A store that moves a large file takes most of a lone core. To move the region for that would starve the next node.
-        self.dip_seconds =
-            if self.has_large_regions { DIP_SHARE * self.forecast_seconds.max(now) } else { 0.0 };
+        // A forecast may be far too long, so no dip lasts for half of the job so far.
+        let dip_seconds = (DIP_SHARE * self.forecast_seconds.max(now)).min(now / 2.0);
+        self.dip_seconds = if self.has_large_regions { dip_seconds } else { 0.0 };
         (speed.is_starved() && speed.starved_seconds >= self.dip_seconds)
             .then_some((node, "it gets little CPU"))
     }

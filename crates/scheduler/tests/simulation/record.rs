@@ -299,7 +299,8 @@ fn costs(report: &Report, graph: &Graph, first: &BTreeMap<TaskId, &Span>) -> BTr
     }
     // A part that only sifted leads would have taken about as long as their scout.
     let unaided = |span: &Span, is_redo: bool| {
-        let mut earlier = scouts.get(&span.task).into_iter().flatten().filter(|scout| scout.end <= span.start);
+        let mut earlier =
+            scouts.get(&span.task).into_iter().flatten().filter(|scout| scout.end <= span.start);
         match earlier.next_back() {
             None => Some(span.cpu_seconds),
             Some(scout) => (is_redo == (scout.task.stage == Stage::ScoutRematch))
