@@ -44,6 +44,8 @@ as a sketch, and was *lent* whole. *Letters* are blocks of mail, and *tiles* wer
 | [light-copies](light-copies.md) | What does it cost to help a region from a rounded copy? | 17 bytes a point for the copy, and 35 to 38 for its leads. The owner is left 7 to 14% of the work. | Yes. |
 | [shallow-pairs](shallow-pairs.md) | Can each shallow pair be tested once? | Ranks by side take 14 to 17% off `match`, but add 0.02 to 0.03 to replication. | Yes. |
 | [sketch-precision](sketch-precision.md) | How can a sketch cost less time and fewer bytes? | Make it finer the likelier it is to survive, balance by sides, and send near duplicates once. `match` takes 0.74 of its time. | Yes. The aim for bytes is probably missed. |
+| [spanning-trees](spanning-trees.md) | How far is each message from its entropy? | Code sketches along spanning trees, and answers by the rough distances. What crosses borders is 7 to 8% shorter. | Yes. |
+| [cones](cones.md) | Can a far sketch be coarser for the same search? | Tell only the part of its error that can hide a neighbour. That saves 2 bytes a point. | Yes. |
 | [balance](balance.md) | How can regions have equal work without copying an index? | Choose all the borders' rules together. | The method does. It now evens out hosts, and early and late senders are gone. |
 | [even-hosts](even-hosts.md) | How can the rules follow the hosts' real speeds? | Record the measured pace once, and treat it as input. | Yes. |
 | [segments](segments.md) | How can a region be larger than its node's memory? | As several indexes, which a receiver searches in turn. | Yes. |

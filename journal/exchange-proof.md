@@ -67,6 +67,7 @@ is searched for again, in the whole index and by rank, which gives the same pair
 S5 costs no neighbour, but fails the job when a redone task writes other bytes.
 
 **When the side is chosen.** Nothing that `sketch` sends depends on it: a receiver derives a sketch's rank from its radius, and a sender need only record which of its points had rank zero. So the side may be chosen at any time before the border's first `match`. There are three ways to keep S1.
+Since [cones](cones.md), a sketch's error depends on its side, and **the third way would lose neighbours.**
 
 | The side is | S1 holds because | Cost |
 |---|---|---|
