@@ -72,7 +72,11 @@ Both columns are the engine's, the first from `08b52fe`, on the same thinnings. 
 
 Five thinnings had given the digits 0.023 and 0.022, which looked like a loss of 4%. But that set has 14 outliers, so a mean of five has a standard error of 1.7%, and its third decimal is worth 4% by itself.
 
-**Not run:** 50M points. The top 400 of 4M is the same share as the top 5,000 of 50M, but there the neighbours lie nearer.
+At 50M points, on one more fresh seed. The first definition was not run there.
+
+| Data | Planted | Top 1,000 | Top 5,000 | Top 20,000 | Top 62,500, the share that 5,000 is of 4M |
+|---|---|---|---|---|---|
+| `ledger` at 50M, seed 611 | 466 | 383 | **429 (92%)** | 450 | 455 |
 
 ## Results that were stored before
 

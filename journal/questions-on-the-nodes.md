@@ -37,3 +37,20 @@ These were weighed by reasoning, and only the last was built. A request names al
 
 ## Times
 
+`bench/questions.py FOLDER --nodes 3`, with `ledger` at 3M (seed 701) and 9M (703) in 30 batches. The nodes shared three cores with the client and with another job, on a busy machine, so compare CPU seconds and bytes.
+Each cell has the earlier client and then this one, asking the same job in turn, once each. **Not run:** 100M points, for want of cores and space, and the search for repeats at any large size.
+
+| Command | Points | Seconds | Of the job | Client's CPU seconds | Client's MiB | Nodes' CPU seconds | MB sent |
+|---|---|---|---|---|---|---|---|
+| The job | 3M, 9M | 97, 237 | | | | | |
+| `outliers --by` | 3M | 4.4 → 3.3 | 3.3% | 2.0 → 1.2 | 304 → 225 | 1.7 → 1.6 | 61 → 5.5 |
+| | 9M | 3.2 → 2.8 | 1.2% | 2.4 → 1.2 | 550 → 218 | 3.4 → 3.6 | 179 → 5.5 |
+| `groups --members 1 --by` | 3M | 3.4 → 3.9 | 4.0% | 2.2 → 1.7 | 275 → 241 | 0.5 → 1.6 | 59 → 6.7 |
+| | 9M | 2.7 → 3.0 | 1.3% | 3.3 → 2.0 | 453 → 280 | 0.7 → 3.1 | 180 → 19 |
+| `explain` | 3M | 4.7 → 2.7 | 2.7% | 3.0 → 1.4 | 301 → 186 | 1.2 → 0.8 | 159 → 0.1 |
+| | 9M | 3.2 → 1.4 | 0.6% | 4.0 → 0.9 | 484 → 184 | 1.8 → 1.1 | 487 → 0.1 |
+| `score` of 1,000 points | 3M | 10.6 → 9.6 | 9.9% | 9.0 → 1.7 | 501 → 260 | 3.1 → 7.3 | 361 → 16 |
+| | 9M | 12.6 → 6.6 | 2.8% | 21.5 → 1.3 | 622 → 254 | 6.7 → 14.9 | 1,055 → 17 |
+
+The client's part of `outliers`, `explain` and `score` no longer grows with the points. That of `groups` grows with the bot.
+`groups` now costs more CPU time in all, since it reads the shards, and so gains only where the nodes are many.
