@@ -20,7 +20,7 @@ use super::{Search, batch_rows, with_workers};
 use crate::layout::{GROUP, Matrix, order_queries};
 use crate::matches::BatchMatches;
 use crate::patch::{Patch, REPEATED, Tiles};
-use crate::simd::{Floats, LANES, Simd, TUNED_DIM, prefetch_row, specialised, vectorised};
+use crate::simd::{Floats, LANES, Simd, TUNED_DIM, prefetch_row, specialised, vectorised, widely};
 use crate::{Ball, Matches, Omission};
 
 /// A query's candidates are checked once it has this many, so that one that overflows is soon abandoned.
@@ -94,7 +94,14 @@ impl<'a> Join<'a> {
         let mut join =
             Self { search, queries, balls, radii, matches_max, radius_max, patch_radii: Vec::new() };
         let longest = |patch: &Patch| {
-            (join.longest_radius(patch.positions.start, patch.positions.end), OnceLock::new())
+            let radii = &radii[patch.positions.start as usize..patch.positions.end as usize];
+            (
+                widely(
+                    #[inline(always)]
+                    || join.longest_radius(radii),
+                ),
+                OnceLock::new(),
+            )
         };
         join.patch_radii = search.patches.iter().map(longest).collect();
         join
@@ -141,24 +148,47 @@ impl<'a> Join<'a> {
         order_queries(simd, queries, RUN).into_iter().map(|row| first + row).collect()
     }
 
-    /// The longest radius that counts among some positions, or 0.
-    fn longest_radius(&self, start: u32, end: u32) -> f32 {
-        // Bits order as positive values do, and their maximum vectorises.
-        let bits =
-            |&radius: &f32| if f64::from(radius) <= self.radius_max { radius.to_bits() as i32 } else { 0 };
-        f32::from_bits(self.radii[start as usize..end as usize].iter().map(bits).fold(0, i32::max) as u32)
+    /// A point's radius if it counts for any query, and otherwise 0.
+    #[inline(always)]
+    fn counted(&self, radius: f32) -> f32 {
+        if radius > 0.0 && f64::from(radius) <= self.radius_max { radius } else { 0.0 }
     }
 
-    fn radii_of(&self, patch: usize, tiles: &Tiles) -> &PatchRadii {
+    /// The longest of some radii that counts, or 0.
+    #[inline(always)]
+    fn longest_radius(&self, radii: &[f32]) -> f32 {
+        // Bits order as positive values do, and their maximum vectorises.
+        let mut longest = 0;
+        for &radius in radii {
+            longest = longest.max(self.counted(radius).to_bits());
+        }
+        f32::from_bits(longest)
+    }
+
+    fn radii_of<S: Simd>(&self, simd: S, patch: usize, tiles: &Tiles) -> &PatchRadii {
+        let Patch { positions, has_repeats, .. } = &self.search.patches[patch];
         self.patch_radii[patch].1.get_or_init(|| {
-            let mut by_tile = vec![Floats::default(); tiles.count.next_multiple_of(GROUP) / LANES];
-            let radii: &mut [f32] = bytemuck::cast_slice_mut(&mut by_tile);
-            for (radius, entry) in radii.iter_mut().zip(tiles.entries()) {
-                let own = self.radii[(entry & !REPEATED) as usize];
-                *radius = if f64::from(own) <= self.radius_max { own.max(0.0) } else { 0.0 };
-            }
-            let groups = radii.chunks(GROUP).map(|radii| radii.iter().copied().fold(0.0, f32::max)).collect();
-            PatchRadii { tiles: by_tile, groups }
+            vectorised!(simd, {
+                let mut by_tile: Vec<Floats> =
+                    bytemuck::zeroed_vec(tiles.count.next_multiple_of(GROUP) / LANES);
+                let radii: &mut [f32] = bytemuck::cast_slice_mut(&mut by_tile);
+                if *has_repeats {
+                    for (radius, entry) in radii.iter_mut().zip(tiles.entries()) {
+                        *radius = self.radii[(entry & !REPEATED) as usize];
+                    }
+                } else {
+                    radii[..tiles.count]
+                        .copy_from_slice(&self.radii[positions.start as usize..positions.end as usize]);
+                }
+                let mut groups = Vec::new();
+                for radii in radii.chunks_mut(GROUP) {
+                    for radius in &mut *radii {
+                        *radius = self.counted(*radius);
+                    }
+                    groups.push(self.longest_radius(radii));
+                }
+                PatchRadii { tiles: by_tile, groups }
+            })
         })
     }
 
@@ -294,7 +324,7 @@ impl<'a> Worker<'a> {
             return;
         }
         let tiles = patch.tiles(simd, points);
-        let radii = join.radii_of(number, tiles);
+        let radii = join.radii_of(simd, number, tiles);
         vectorised!(simd, {
             let Probes { near, ruler, reaches, errors, .. } = &mut self.probes;
             for &(tile, _) in &*near {

@@ -70,6 +70,8 @@ pub(super) struct Planes {
     longest: f32,
     /// The most that each point's sum counts as. That keeps a point that is omitted out of the fronts.
     ceilings: [[Ints; LEAF_TILES]; LANES],
+    /// The masks for which those were made.
+    masks: [Option<[u16; LEAF_TILES]>; LANES],
 }
 
 /// One plane, with its lengths in steps along `u`.
@@ -143,7 +145,9 @@ impl Planes {
             if BOTH_WAYS {
                 self.radii[leaf] =
                     tiles.byte_frame(group).products_of_radii(simd, &radii[leaf * LEAF_TILES..]);
-                self.ceilings[leaf] = ceilings(simd, mask[leaf]);
+                if self.masks[leaf].replace(mask[leaf]) != Some(mask[leaf]) {
+                    self.ceilings[leaf] = ceilings(simd, mask[leaf]);
+                }
             }
         }
     }

@@ -59,14 +59,18 @@ impl Screen {
         self.passed.resize(HITS_MAX + LANES, 0);
         let (rows, own_limits) = (bytes.as_chunks::<2>().0, [own_limits[0], own_limits[1]]);
         let penalties = if BOTH_WAYS { penalties(mask) } else { Default::default() };
-        let width = sieve.screened;
-        vectorised!(
-            simd,
-            specialised!(width in [3, 4, 5, 6, 7, 8, 9, 10], {
+        let mut screen = std::convert::identity(
+            #[inline(always)]
+            |width: usize| {
                 let leaf = Leaf::new(simd, &rows[..width], own_limits, penalties);
                 self.screen_tags::<S, BOTH_WAYS>(simd, sieve, leaf, (tags, count), fetches)
-            })
+            },
         );
+        match sieve.screened {
+            // Unless the compiler knows that a wide loop runs all of its unrolled turns, it runs out of registers there.
+            width @ 13.. => vectorised!(simd, screen(width.max(13))),
+            width => vectorised!(simd, specialised!(width in [3, 4, 5, 6, 7, 8, 9, 10], screen(width))),
+        }
         vectorised!(simd, self.list_passed(simd, count));
         if self.count > 0 {
             let width = rows.len();
@@ -183,4 +187,66 @@ fn two_tiles<S: Simd>(simd: S, rows: &[[Ints; 2]], row: usize, [low, high]: [usi
 fn two_queries<S: Simd>(simd: S, column: &Column, [low, high]: [i32; 2]) -> Ints {
     let [low, high] = [simd.splat_int(column.get(low as usize)), simd.splat_int(column.get(high as usize))];
     simd.join(&low.as_floats().0, &high.as_floats().0).as_ints()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::index::matrix;
+    use crate::layout::LEAF;
+    use crate::simd::{halves, pair, with_simd};
+    use crate::{Index, Kernel, Points};
+
+    /// Each query is the nearest to its point of all whose screened bytes each differ from the point's by 5. So every
+    /// rounding error lengthens their distance, and only the whole margin keeps the point.
+    fn check_worst_rounding<S: Simd>(simd: S, index: &Index, screened: usize) {
+        let tiles = index.patches[0].tiles(simd, matrix(index.points()));
+        let frame = tiles.byte_frame(0);
+        let bytes = |at, steps| {
+            halves(frame.coarsen(simd, at, simd.splat_int(pair(steps, steps)), &mut Ints::default()).0[0])
+        };
+        let (mut words, mut reaches) = (Column::zeros(tiles.width), Column::zeros(1));
+        let (mut sieve, mut screen, tags) = (Sieve::new(tiles.width), Screen::default(), Column::indices());
+        for leaf in 0..LANES {
+            for point in 0..LEAF {
+                let mut squared = 0;
+                for (at, word) in tiles.tile(leaf * LEAF_TILES + point / LANES).words().iter().enumerate() {
+                    let mut image = halves(word.0[point % LANES]).map(|half| half / -2);
+                    for (half, steps) in image.iter_mut().enumerate().filter(|_| at < screened) {
+                        let own = bytes(at, *steps)[half];
+                        let differs = |offset: &i32| (bytes(at, *steps + offset)[half] - own).abs() == 5;
+                        let offset = (1..).flat_map(|offset| [offset, -offset]).find(differs).unwrap();
+                        *steps += offset;
+                        squared += offset * offset;
+                    }
+                    words[at].rest(point)[0] = pair(image[0], image[1]);
+                }
+                reaches[0].rest(point)[0] = (squared as f32).sqrt().to_bits() as i32;
+            }
+            let no_radii = (&reaches[0], Default::default());
+            sieve.load::<S, false>(simd, frame, (&words, screened), &reaches[0], no_radii, LEAF);
+            let points = (tiles.bytes::<S>(leaf, tiles.width), &Default::default(), [u16::MAX; LEAF_TILES]);
+            screen.run::<S, false>(simd, &sieve, points, (&tags, LEAF), &mut Fetches::default());
+            let mut hits = [0; LEAF * LEAF_TILES + LANES];
+            let count = screen.list_hits(simd, 0, &mut hits);
+            for point in 0..LEAF {
+                assert!(
+                    hits[..count].contains(&((point * LEAF_TILES + point / LANES) as i32)),
+                    "{leaf}: {point}"
+                );
+            }
+        }
+    }
+
+    #[test]
+    fn the_screen_keeps_a_point_that_rounds_away_from_its_query() {
+        let coords = Vec::from_iter((0..1024 * 24).map(|at| f64::from(at).powi(2).sin() as f32));
+        let points = Points { dim: 24, ids: Vec::from_iter(0..1024), coords };
+        for kernel in Kernel::available().into_iter().filter(|kernel| kernel.name() != "avx512") {
+            let index = Index::build_with(points.clone(), kernel, &|| false).unwrap();
+            for screened in [1, 3, 6, 12] {
+                with_simd!(kernel, simd => check_worst_rounding(simd, &index, screened));
+            }
+        }
+    }
 }
