@@ -233,9 +233,9 @@ impl<'a> Receiver<'a> {
                 let end = |(slice, mut out): (Slice, C)| out.end(self, slice.block).map(|()| out);
                 return found.into_iter().map(end).collect();
             }
-            // Each block gets an even share, but not so few that its searches would lie far apart.
+            // Each block gets at least one thread's share, since the more densely searches lie, the faster each is.
             let mut left = searches_max * threads;
-            let share = left.div_ceil(unfinished).max(searches_max / 4);
+            let share = left.div_ceil(unfinished).max(searches_max);
             found.iter_mut().for_each(|(slice, _)| left -= slice.advance(share.min(left)));
             found.par_iter_mut().try_for_each(|(slice, _)| {
                 if self.may_omit(slice.block) && slice.searches > 0 && slice.outranking.is_none() {
