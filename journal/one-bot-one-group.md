@@ -36,3 +36,8 @@ The vectors ride in `Owners` and `Settled`, which were on two hosts already. `Se
 
 One task compares the anchors while the job waits, so it takes only the 4,096 largest sets, and only those with more than one point in 262,144 of the job: 4,578 points at 1.2 billion.
 A bot of more or smaller sets than that is merged only in part. With k under 5 nothing is merged, since such short lists leave too many points that no walk rules out.
+
+## The cost
+
+On `ledger` at 1M in 16 regions, all of `Owners` is 0.005 of the input's bytes, and scores add 0.018 to the replication in one process.
+At 400,000 points in 8 regions they add 0.014, and 8% to the CPU time. That is the mean of three pairs on a busy machine: −1%, +7% and +22%. The anchors' own share was too small to tell apart.

@@ -54,3 +54,6 @@ Each cell has the earlier client and then this one, asking the same job in turn,
 
 The client's part of `outliers`, `explain` and `score` no longer grows with the points. That of `groups` grows with the bot.
 `groups` now costs more CPU time in all, since it reads the shards, and so gains only where the nodes are many.
+
+`outliers --by` with `--batch`, `--where` and `--new-since` gained nothing at first. Its filter passed one point in 550, so the search for a cutoff read every score and id.
+Such rare points are now looked up by their ids. At 3M that alone took it from 155 MB to 7.4, and from 418 MiB to 237.

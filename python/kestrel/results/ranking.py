@@ -21,6 +21,8 @@ SELECTED_MAX = 16 << 20
 CONTENDERS_MAX = 4 << 20
 #: Up to this many selected points are looked up by their ids, and no cutoff is searched for.
 LOOKED_UP_MAX = 4096
+#: So are up to this many, if a cutoff would have so many ids read for each of them.
+_RARE_LOOKED_UP_MAX, _READS_PER_LOOKUP = 1 << 20, 16
 
 
 def reasons(is_local: np.ndarray) -> pa.Array:
@@ -179,7 +181,8 @@ def _leaders(result: Rankable, count: int, selected: IdSet | None) -> pa.Table:
         return _best(table, count).append_column("part", pa.repeat(part, min(count, len(table))))
 
     best = named((0, *Scores.none()))
-    if selected is not None and len(selected) <= LOOKED_UP_MAX:
+    looked_up_max = min(min(depth, points) // _READS_PER_LOOKUP, _RARE_LOOKED_UP_MAX)
+    if selected is not None and len(selected) <= max(LOOKED_UP_MAX, looked_up_max):
         return _best(pa.concat_tables([best, *in_parallel(named, _looked_up(result, selected.ids))]), count)
     while len(best) < count:
         tables = [best[:0]]
