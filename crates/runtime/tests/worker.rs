@@ -614,6 +614,34 @@ fn what_an_attempt_holds_serves_a_later_worker_unless_it_is_gone_or_of_another_p
 }
 
 #[test]
+fn a_cancelled_attempt_keeps_what_it_holds_only_if_its_whole_job_was_stopped() {
+    static GATE: Barrier = Barrier::new(2);
+    for only in [None, Some(1)] {
+        let (nodes, kind) = (Nodes::start(), Kind::Points);
+        nodes.store(0, kind, 1);
+        let assignment =
+            |attempt| Assignment { attempt, ..nodes.assignment(Stage::Home, &[(kind, 1, &[0])]) };
+        let worker = nodes.worker(|task, spec, files| {
+            read_digits(task, spec, files)?;
+            GATE.wait();
+            GATE.wait();
+            Err(TaskError::Cancelled)
+        });
+        let cancelled = thread::scope(|scope| {
+            let attempt = scope.spawn(|| worker.run(&assignment(1)));
+            GATE.wait();
+            worker.cancel(&assignment(1).folder, only);
+            GATE.wait();
+            attempt.join().unwrap()
+        });
+        let later = nodes.worker(read_digits).run(&assignment(2));
+        assert_eq!([cancelled.kept.len(), later.reused.len()], [usize::from(only.is_none()); 2]);
+        let files = nodes.folders[1].list(None).unwrap();
+        assert!(!files.iter().any(|file| file.name.to_string().contains("interim")));
+    }
+}
+
+#[test]
 fn pieces_are_used_only_from_the_file_that_their_label_was_written_for() {
     let (nodes, kind) = (Nodes::start(), Kind::Points);
     nodes.store(0, kind, 1);

@@ -127,6 +127,7 @@ class Client:
         *,
         same_batches: bool = False,
         afresh: bool = False,
+        priority: str | None = None,
         **options,
     ) -> JobResult:
         """Finds the neighbours of all points acknowledged so far, and returns once that has committed.
@@ -134,14 +135,17 @@ class Client:
         The job goes on if this process ends, and the same call follows it again. `options` are
         `scores`, `on_repeat`, `regions`, `max_replication` and `deadline_seconds`. Raises `JobFailedError` with the reason.
 
-        A job that failed or was cancelled is retried on the batches that it had. If one has since been dropped,
+        A job that failed or was cancelled is resumed on the batches that it had. If one has since been dropped,
         this raises `ConflictError`: `delete` the job to start afresh, or pass `same_batches` to use the dropped points.
-        With `afresh`, such a job is deleted first, and so is any whose batches are no longer the dataset's.
+        With `afresh`, a job is deleted first if its batches are no longer the dataset's, or it cannot be resumed.
+
+        `priority` is "low", "normal" or "high". A higher job runs at once, and the lower resumes afterwards.
         """
+        jobs.check_priority(priority)
         catalog, chosen = self._current(), JobOptions(k, **options)
         if afresh:
-            expiry.delete_if_stale(catalog, job, dataset, same_batches)
-        submitted = jobs.submit(catalog, job, dataset, chosen, same_batches=same_batches)
+            expiry.delete_if_stale(catalog, job, dataset, chosen, same_batches)
+        submitted = jobs.submit(catalog, job, dataset, chosen, same_batches=same_batches, priority=priority)
         jobs.confirm_submitted(catalog, submitted)
         jobs.follow(catalog, submitted, self._config.settings.stall_seconds, _ignore, _ignore)
         result = JobResult(self._config, catalog, job)

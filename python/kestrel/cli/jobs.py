@@ -7,6 +7,7 @@ import json
 from kestrel.cli import arguments as shared
 from kestrel.cli.table import print_table
 from kestrel.core import units
+from kestrel.core.options import PRIORITIES
 
 
 def register(commands) -> None:
@@ -24,7 +25,8 @@ def register(commands) -> None:
         "run a job on the cluster; exit 0 means committed",
         "Finds the neighbours of every point acknowledged so far. The job goes on if this command is "
         "stopped, and the same command follows it again, retries it if it failed, or returns at once if it "
-        "has committed. A retry keeps the job's batches, and is refused if one of them has been dropped.",
+        "has committed. A retry goes on from the work that was finished. It keeps the job's batches, "
+        "and is refused if one of them has been dropped.",
     )
     parser.add_argument("dataset", metavar="DATASET")
     parser.add_argument("--job", required=True, metavar="ID", help="names the job and its result")
@@ -40,13 +42,18 @@ def register(commands) -> None:
     parser.add_argument(
         "--afresh",
         action="store_true",
-        help="first delete a job of this id that failed, was cancelled, or has other batches than the dataset has now",
+        help="first delete a job of this id that has other batches than the dataset has now, or has stopped and cannot be resumed",
+    )
+    parser.add_argument(
+        "--priority",
+        choices=PRIORITIES,
+        help="a higher job runs at once, and the lower resumes afterwards (default: what the job has, or normal)",
     )
     parser.add_argument("--detach", action="store_true", help="only submit it; exit 0 then means accepted")
     parser.add_argument("--quiet", action="store_true", help="print only warnings and errors")
 
     add("jobs", _jobs, "list the jobs").add_argument("--json", action="store_true")
-    add("cancel", _cancel, "stop a job; `run` retries it on the same points").add_argument(
+    add("cancel", _cancel, "stop a job; `run` resumes it on the same points").add_argument(
         "job", metavar="ID"
     )
     add("delete", _delete, "remove a job and its result, and free its id").add_argument("job", metavar="ID")
@@ -75,10 +82,17 @@ def _run(arguments) -> None:
     etcd, patience = _connect(arguments)
     options = dataclasses.replace(shared.job_options(arguments), on_repeat=arguments.on_repeat)
     if arguments.afresh and expiry.delete_if_stale(
-        etcd, arguments.job, arguments.dataset, arguments.same_batches
+        etcd, arguments.job, arguments.dataset, options, arguments.same_batches
     ):
         Progress(arguments.quiet).note(f"job {arguments.job} was out of date, and starts afresh")
-    job = client.submit(etcd, arguments.job, arguments.dataset, options, same_batches=arguments.same_batches)
+    job = client.submit(
+        etcd,
+        arguments.job,
+        arguments.dataset,
+        options,
+        same_batches=arguments.same_batches,
+        priority=arguments.priority,
+    )
     client.confirm_submitted(etcd, job)
     was_committed = job.state == records.COMMITTED
     if job.replaces:
@@ -153,11 +167,12 @@ def _row(job: dict) -> dict:
         "job": job["id"],
         "dataset": job["dataset"],
         "state": job["state"],
+        "priority": job["priority"],
         "round": str(job["round"]),
         "done": f"{job['progress']:.0%}",
         "time": "" if job["seconds"] is None else f"{job['seconds']:.1f} s",
         "replication": "" if job["replication"] is None else f"{job['replication']:.2f}",
-        "": job["error"] or job["stalled"] or "",
+        "": job["error"] or job["stalled"] or "its finished work is kept" * job["is_suspended"],
     }
 
 

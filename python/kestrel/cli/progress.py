@@ -125,11 +125,13 @@ class PassProgress(Progress):
 def summary(report: dict) -> str:
     """The few lines that end a job, from its `_report.json`."""
     redone = f", {format_count(report['tasks_redone'], 'task')} redone" if report["tasks_redone"] else ""
+    earlier = report.get("cpu_seconds_resumed")
+    resumed = f" after {earlier:.2f} in earlier runs" if earlier else ""
     cosine = ", cosine" if report.get("metric") == "cosine" else ""
     lines = {
         "points": f"{report['points']:,} of dimension {report['dim']}, k = {report['k']}{cosine}",
         **({"queries": f"{report['queries']:,}"} if "queries" in report else {}),
-        "time": f"{report['seconds']:.2f} s, {report['cpu_seconds']:.2f} CPU s{redone}",
+        "time": f"{report['seconds']:.2f} s, {report['cpu_seconds']:.2f} CPU s{resumed}{redone}",
         "replication": f"{report['replication']:.2f} over {format_count(report['regions'], 'region')}"
         f" (forecast {report['forecast_replication']:.2f})",
         "stored": format_bytes(report["result_bytes"]),

@@ -48,6 +48,10 @@ class Disk:
         """In bytes; 0 if it is not here."""
         return sum(file.bytes for file in self._folder.list(file_or_folder))
 
+    def free_bytes(self) -> int:
+        """Of the whole disk."""
+        return self._folder.space()[0]
+
     def oldest_file_age(self) -> float:
         """The seconds since the oldest file was written, of the folders that can be listed."""
         ages = [0.0]

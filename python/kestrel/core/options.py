@@ -13,6 +13,8 @@ REGIONS_MAX = 100_000
 SEGMENTS_MAX = 1024
 PARTS_MAX = 64
 METRICS = ("euclidean", "cosine")
+#: Of a job on a cluster, from the lowest. It is no option of the job, since it may change from one run to the next.
+PRIORITIES = ("low", "normal", "high")
 SCORINGS = ("combined", "k-distance", "lof")
 #: Other names that are accepted for them.
 SCORING_ALIASES = {"scikit-learn": "lof"}

@@ -57,7 +57,8 @@ def _figures(report: dict) -> Markup:
         return tag("div", tag("dt", label), shown, tag("dd", note, class_="caption"))
 
     replication, limit = report["replication"], report["max_replication"]
-    cpu, cpu_redone = format_seconds(report["cpu_seconds"]), format_seconds(report["cpu_seconds_redone"])
+    cpu = format_seconds(report["cpu_seconds"] + report.get("cpu_seconds_resumed", 0))
+    cpu_redone = format_seconds(report["cpu_seconds_redone"])
     forecast = f"forecast {report['forecast_replication']:.2f}×"
     figures = [
         figure(

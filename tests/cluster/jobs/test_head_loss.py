@@ -61,7 +61,7 @@ def test_losing_the_host_of_the_head_leaves_a_job_under_its_limit(
     cluster.up()
     plan = json.loads(cluster.kestrel("plan", "cloud", "--json", *options).stdout)
     output, tasks = ("points", plan["shards"]) if stage == "route" else ("index", plan["chosen"]["regions"])
-    failpoints.arm(point := f"task.{stage}.{moment}", "always hold")
+    failpoints.arm(f"task.{stage}.{moment}", "always hold")
     job = f"{stage}-{moment}"
     run = "run", "cloud", f"--job={job}", *options
     cluster.kestrel(*run, "--detach")

@@ -13,7 +13,7 @@ import kestrel
 import pytest
 from kestrel import _native
 from kestrel.cluster import etcd
-from kestrel.cluster.catalog import records
+from kestrel.cluster.catalog import keys, records, suspension
 
 #: Each region is then searched by one `home` task, and the limit on replication still applies.
 UNDIVIDED = "--parts=1", "--segments=1"
@@ -194,6 +194,9 @@ def test_cancelled_runs_count_and_an_overrun_is_told_even_when_quiet(cluster, fa
         before, spent = spent, wait_for_stage(cluster, "retried", "home")["replication"]
         assert spent > before + 0.5
         cluster.kestrel("cancel", "retried")
+        client = etcd.connect(cluster.config)
+        mark = client.get(keys.suspended(records.find(client, "retried").folder))
+        suspension.evict(client, mark, "the next run is to start afresh")
         failpoints.release()
     assert "warning: replication ended at" in cluster.kestrel(*run, "--quiet").stderr
     with pytest.warns(UserWarning, match="over the limit of 2"):

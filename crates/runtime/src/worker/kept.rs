@@ -128,6 +128,7 @@ impl Attempt<'_> {
             return receipt;
         }
         let receipt = self.with_held_as_kept(receipt);
+        self.withdraw_interim_receipt();
         self.reads().held.clear();
         receipt
     }

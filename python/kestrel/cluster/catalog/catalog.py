@@ -143,7 +143,7 @@ def delete_result(job: str, dataset: str, folder: str, is_committed: bool) -> li
 
     The folder of one that seems not to have committed gets no tombstone: after a restore it may be an orphan.
     """
-    records = [keys.result(job), keys.report(job), keys.pin(dataset, job)]
+    records = [keys.result(job), keys.report(job), keys.pin(dataset, job), keys.suspended(folder)]
     return (discard_folder if is_committed else abandon_folder)(folder) + [Delete(key) for key in records]
 
 

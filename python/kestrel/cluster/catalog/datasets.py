@@ -7,7 +7,7 @@ from collections.abc import Iterable
 from dataclasses import dataclass, replace
 from functools import cache
 
-from kestrel.cluster.catalog import catalog, keys
+from kestrel.cluster.catalog import catalog, keys, records
 from kestrel.cluster.catalog.manifest import Batch, Manifest, Result, unpack
 from kestrel.cluster.errors import Garbled, Inconsistent
 from kestrel.cluster.etcd import (
@@ -387,14 +387,11 @@ def dropped_and_unread(etcd: Etcd) -> set[str]:
     They stay only in case a job that has stopped is run again. A restore can bring that job back without them.
     """
     gets = [Get(key, prefix=True) for key in (keys.DROPPED, keys.PINS, keys.JOBS)]
-    dropped, pins, jobs, opened = etcd.txn(
-        then=[*gets, Get(keys.WRITING, prefix=True, keys_only=True)], fast=True
-    ).reads
-    writing = {entry.key for entry in opened}
+    dropped, pins, jobs = etcd.txn(then=gets, fast=True).reads
     stopped = {
         keys.pin(job.value["dataset"], job.key.removeprefix(keys.JOBS))
         for job in jobs
-        if keys.writing(job.value["folder"]) not in writing
+        if job.value["state"] not in records.ACTIVE
     }
     readers = [pin for pin in pins if "folders" in pin.value or pin.key not in stopped]
     return {entry.value["folder"] for entry in dropped if not _is_held(entry, readers)}

@@ -1,6 +1,6 @@
 """Where the catalog lives in etcd.
 
-Files belong to *folders*. A folder's name is used once, by one upload or one attempt at a job, and
+Files belong to *folders*. A folder's name is used once, by one upload or one job under one spec, and
 it only ever moves forward:
 
     open (writing/F exists)  ->  sealed (manifests/F exists)  ->  dead (discarded/F exists)
@@ -11,6 +11,7 @@ its manifest without being discarded, is not dead but an *orphan*: see `orphans`
     format                      see `format`; and `migration`, the lock of the node that raises it
     known/FOLDER                kept for ever; once it is sealed, the keys that record what it is
     writing/FOLDER              who may still add files; put before the first byte is stored
+    suspended/FOLDER            its job has stopped and may be resumed, and anybody may close it; see `suspension`
     manifests/FOLDER            the durable files and where they were first put; never changes
     sealed/FOLDER               the nodes keep it, though its manifest and its records should go missing
     discarded/FOLDER            kept for ever: it is to be deleted
@@ -39,6 +40,7 @@ from kestrel.cluster import membership
 
 KNOWN = "known/"
 WRITING = "writing/"
+SUSPENDED = "suspended/"
 MANIFESTS = "manifests/"
 SEALED = "sealed/"
 DISCARDED = "discarded/"
@@ -100,6 +102,11 @@ def unheard(node: str) -> str:
 def writing(folder: str) -> str:
     """The key that keeps a folder open."""
     return WRITING + folder
+
+
+def suspended(folder: str) -> str:
+    """The key that marks an open folder as that of a job which is not running."""
+    return SUSPENDED + folder
 
 
 def manifest(folder: str) -> str:

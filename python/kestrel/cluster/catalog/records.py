@@ -6,7 +6,8 @@
     coordinator     the node that runs jobs, under its lease
 
 A job changes only in a transaction that checks the revision at which it was read. A failed or
-cancelled job keeps its pin, unless it `is_unpinned`, and is queued again with a new folder.
+cancelled job keeps its pin, unless it `is_unpinned`, and is queued again: in its own folder if that is still open
+(see `suspension`), and otherwise with a new one. A running job goes back to the queue when one of higher priority comes.
 """
 
 from __future__ import annotations
@@ -14,10 +15,10 @@ from __future__ import annotations
 from dataclasses import asdict, dataclass, field, replace
 
 from kestrel.cluster import schema
-from kestrel.cluster.catalog.keys import JOBS, pin
+from kestrel.cluster.catalog.keys import JOBS, SUSPENDED, pin
 from kestrel.cluster.errors import Garbled, NoSuchJob
 from kestrel.cluster.etcd import Clause, Delete, Entry, Etcd, Get, Modified, Put
-from kestrel.core.options import JobOptions
+from kestrel.core.options import PRIORITIES, JobOptions
 
 PROGRESS = "progress/"
 FORECASTS = "forecasts/"
@@ -25,6 +26,7 @@ COORDINATOR = "coordinator"
 
 QUEUED, RUNNING, COMMITTED, FAILED, CANCELLED = "queued", "running", "committed", "failed", "cancelled"
 _STATES = (QUEUED, RUNNING, COMMITTED, FAILED, CANCELLED)
+ACTIVE = (QUEUED, RUNNING)
 LAST_ROUND = 4
 
 
@@ -40,6 +42,7 @@ class Job:
     folder: str
     state: str = QUEUED
     #: By the clocks of the client and of the first coordinator. Nothing is decided by them.
+    #: The start moves on by the time for which the job was suspended.
     submitted: float = 0.0
     started: float | None = None
     #: What every task is told. Its first coordinator fixes it, so that all attempts write the same bytes.
@@ -53,8 +56,15 @@ class Job:
     tasks_done: int = 0
     #: How many tasks the last of its lost coordinators had yet to run, or to run again.
     tasks_left: int = 0
-    #: By kind of file, the replication of its runs that failed or were cancelled.
+    #: By kind of file, the replication of its runs in earlier folders.
     earlier_runs: dict = field(default_factory=dict)
+    #: If this run goes on from a stopped one: the revision of that one's last record, and the tasks that it had done.
+    resumed_after: int = 0
+    tasks_resumed: int = 0
+    #: One of `PRIORITIES`.
+    priority: str = "normal"
+    #: The coordinator has put it back in the queue, so it comes before the others of its priority.
+    keeps_place: bool = False
     #: For a remake, the folder of the result that it is to replace. See `jobs/remake.py`.
     replaces: str | None = None
     #: The main figures of its report, once it has committed.
@@ -79,7 +89,12 @@ class Job:
     @property
     def is_active(self) -> bool:
         """Whether it is queued or running."""
-        return self.state in (QUEUED, RUNNING)
+        return self.state in ACTIVE
+
+    @property
+    def run(self) -> tuple[str, int]:
+        """Tells this run of the job from those before and after it."""
+        return self.folder, self.resumed_after
 
     @property
     def is_unchanged(self) -> Clause:
@@ -136,24 +151,35 @@ def history(etcd: Etcd, job_id: str) -> dict:
 
 
 def next_job(entries: dict[str, Entry]) -> Job | None:
-    """One that is running, or else the one that has been queued longest."""
-    for state in (RUNNING, QUEUED):
-        if waiting := [entry for entry in entries.values() if _state(entry) == state]:
-            return Job.decode(min(waiting, key=lambda entry: entry.modified))
-    return None
+    """Among those of the highest priority: one that is running, or was, or else the one that has been queued longest."""
+
+    def place(entry: Entry) -> tuple[int, bool, bool, int]:
+        priority = entry.value.get("priority")
+        rank = PRIORITIES.index(priority if priority in PRIORITIES else "normal")
+        return -rank, _state(entry) != RUNNING, not entry.value.get("keeps_place"), entry.modified
+
+    active = [entry for entry in entries.values() if _state(entry) in ACTIVE]
+    return Job.decode(min(active, key=place)) if active else None
+
+
+def running(entries: dict[str, Entry]) -> list[Job]:
+    """There is at most one."""
+    return [Job.decode(entry) for entry in entries.values() if _state(entry) == RUNNING]
 
 
 def overview(etcd: Etcd) -> list[dict]:
     """Every job, oldest first, as `status` and `jobs` show it."""
     reads = [Get(JOBS, prefix=True), Get(PROGRESS, prefix=True), Get(COORDINATOR)]
-    jobs, progress, coordinator = etcd.txn(then=reads, fast=True).reads
+    reads.append(Get(SUSPENDED, prefix=True, keys_only=True))
+    jobs, progress, coordinator, marks = etcd.txn(then=reads, fast=True).reads
+    suspended = {mark.key.removeprefix(SUSPENDED) for mark in marks}
     progress_of = {entry.key.removeprefix(PROGRESS): entry.value for entry in progress}
     leader = coordinator[0].value if coordinator else {}
     ordered = [Job.decode(entry) for entry in sorted(jobs, key=lambda entry: entry.created)]
-    return [_describe(job, progress_of.get(job.id, {}), leader) for job in ordered]
+    return [_describe(job, progress_of.get(job.id, {}), leader, job.folder in suspended) for job in ordered]
 
 
-def _describe(job: Job, progress: dict, leader: dict) -> dict:
+def _describe(job: Job, progress: dict, leader: dict, is_suspended: bool) -> dict:
     summary, is_running = job.summary or {}, job.state == RUNNING
     live = progress if is_running else {}
     last_coordinator = summary.get("coordinator") or progress.get("coordinator")
@@ -162,6 +188,8 @@ def _describe(job: Job, progress: dict, leader: dict) -> dict:
         "dataset": job.dataset,
         "options": job.options,
         "state": job.state,
+        "priority": job.priority,
+        "is_suspended": is_suspended,
         "submitted": job.submitted,
         "committed": (job.started or job.submitted) + summary["seconds"] if summary else None,
         "round": LAST_ROUND if summary else progress.get("round", 0),

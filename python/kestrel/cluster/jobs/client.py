@@ -7,18 +7,18 @@ import itertools
 import threading
 import time
 from collections.abc import Callable
-from dataclasses import asdict
+from dataclasses import asdict, replace
 
 from kestrel import _native
 from kestrel.cluster import schema
-from kestrel.cluster.catalog import catalog, datasets, keys, records
+from kestrel.cluster.catalog import catalog, datasets, keys, records, suspension
 from kestrel.cluster.catalog.records import COORDINATOR, FORECASTS, JOBS, PROGRESS, Job
 from kestrel.cluster.errors import Restored, Unknown
 from kestrel.cluster.etcd import Clause, Delete, Entry, Etcd, Exists, Get, Mirror, Session
-from kestrel.cluster.jobs import remake
+from kestrel.cluster.jobs import remake, resumption
 from kestrel.cluster.restore import completeness
-from kestrel.core.options import JobOptions
-from kestrel.errors import ConflictError, JobFailedError, NotFoundError, UnavailableError
+from kestrel.core.options import PRIORITIES, JobOptions
+from kestrel.errors import ConflictError, InputError, JobFailedError, NotFoundError, UnavailableError
 
 #: A client that hears nothing for this long checks that etcd and a coordinator are still there.
 _QUIET_SECONDS = 2.0
@@ -27,11 +27,22 @@ _FORECAST_LEASE_SECONDS = 20
 _STRICT_TRIES, _TRIES_MAX = 8, 200
 
 
-def submit(etcd: Etcd, job_id: str, dataset: str, options: JobOptions, *, same_batches: bool = False) -> Job:
+def submit(
+    etcd: Etcd,
+    job_id: str,
+    dataset: str,
+    options: JobOptions,
+    *,
+    same_batches: bool = False,
+    priority: str | None = None,
+) -> Job:
     """Queues a new job on the batches acknowledged so far, or a failed one on those it had. If one of those has
     been dropped, that takes `same_batches`. A job that is queued, running or committed is returned as it is,
-    but in place of one that has lost a file, its `remake`. After a restore, see `completeness`."""
+    but in place of one that has lost a file, its `remake`. After a restore, see `completeness`.
+
+    A `priority` replaces that of a job which has not committed. Without one, a job keeps what it has."""
     datasets.check_name("job", job_id)
+    check_priority(priority)
     offered, deadline = set(), time.monotonic() + etcd.patience
     reads = [Get(JOBS + job_id), Get(keys.batch(dataset), prefix=True, keys_only=True)]
     reads.append(Get(keys.pin(dataset, job_id), keys_only=True))
@@ -40,8 +51,14 @@ def submit(etcd: Etcd, job_id: str, dataset: str, options: JobOptions, *, same_b
         old = Job.decode(found[0]) if found else None
         if old:
             _check_same(old, dataset, options)
-            if old.is_active or old.folder in offered:
+            if old.is_active and priority not in (None, old.priority):
+                etcd.txn([old.is_unchanged], [old.put(priority=priority)], idempotent=True)
+                found, batches, pin = etcd.txn(then=reads).reads
+                if tries < _TRIES_MAX:
+                    continue
+            if old.is_active or old.run in offered:
                 return old
+            old = replace(old, priority=priority or old.priority)
         completeness.check_job_id(etcd, job_id)
         if old and old.state == records.COMMITTED:
             if folders := remake.batches_for(etcd, old):
@@ -61,11 +78,15 @@ def submit(etcd: Etcd, job_id: str, dataset: str, options: JobOptions, *, same_b
             raise UnavailableError(
                 f"dataset {dataset} kept changing, or etcd is damaged, and job {job_id} was not queued; try again"
             )
-        # No request is sent twice: the first may have landed, and its folder have died since.
-        folder, revision = catalog.new_folder("job"), old.revision if old else 0
-        offered.add(folder)
-        job = Job(job_id, dataset, asdict(options), folder, submitted=time.time(), revision=revision)
-        writes = queue_writes(etcd, job, after=old)
+        if old and pin and resumption.is_possible(etcd, old):
+            job, writes = resumption.requeued(etcd, old)
+        else:
+            # No request is sent twice: the first may have landed, and its folder have died since.
+            folder, revision = catalog.new_folder("job"), old.revision if old else 0
+            job = Job(job_id, dataset, asdict(options), folder, submitted=time.time(), revision=revision)
+            job = replace(job, priority=priority or (old or job).priority)
+            writes = queue_writes(etcd, job, after=old)
+        offered.add(job.run)
         conditions.append(job.is_unchanged)
         if not pin:
             seen, are_same = datasets.census(etcd, dataset, lets_ingests_pass=tries >= _STRICT_TRIES)
@@ -82,6 +103,12 @@ def submit(etcd: Etcd, job_id: str, dataset: str, options: JobOptions, *, same_b
         found, batches, pin = outcome.reads
         if outcome.succeeded:
             _native.failpoint("submit.after_record")
+
+
+def check_priority(priority: str | None) -> None:
+    """Raises `InputError` for one that is given and unknown."""
+    if priority not in (None, *PRIORITIES):
+        raise InputError(f"priority is {priority!r}: choose low, normal or high")
 
 
 def _submit_remake(etcd: Etcd, job: Job, folders: list[str]) -> Job:
@@ -108,6 +135,11 @@ def confirm_submitted(etcd: Etcd, job: Job) -> None:
         return catalog.confirm_sealed(etcd, job.folder)
 
     def is_done(known: list[Entry], found: list[Entry]) -> bool:
+        if job.resumed_after:  # Its folder was known before.
+            return all(
+                now.folder != job.folder or now.resumed_after >= job.resumed_after
+                for now in map(Job.decode, found)
+            )
         # A restore forgets the folders of the jobs that it is about to fail.
         return bool(known) or any(Job.decode(entry).folder == job.folder for entry in found)
 
@@ -125,15 +157,19 @@ def _empty(dataset: str) -> NotFoundError:
     return NotFoundError(f"dataset {dataset} has no points; `kestrel ingest {dataset} PATH` adds some")
 
 
-def _check_same(job: Job, dataset: str, options: JobOptions) -> None:
+def differences(job: Job, dataset: str, options: JobOptions) -> list[str]:
+    """In words, how the job differs from one with this dataset and these options."""
     known, _ = schema.split(JobOptions, job.options)
     was = {"dataset": job.dataset, **asdict(JobOptions(**known))}
     now = {"dataset": dataset, **asdict(options)}
-    differences = [f"{name} {was[name]}, not {now[name]}" for name in was if was[name] != now[name]]
-    differences += [f"{name} {value}" for name, value in records.unknown_options(job.options).items()]
-    if differences:
+    changed = [f"{name} {was[name]}, not {now[name]}" for name in was if was[name] != now[name]]
+    return changed + [f"{name} {value}" for name, value in records.unknown_options(job.options).items()]
+
+
+def _check_same(job: Job, dataset: str, options: JobOptions) -> None:
+    if found := differences(job, dataset, options):
         raise ConflictError(
-            f"job {job.id} exists with {' and '.join(differences)}: choose another id, "
+            f"job {job.id} exists with {' and '.join(found)}: choose another id, "
             f"or `kestrel delete {job.id}` first"
         )
 
@@ -197,7 +233,7 @@ def _follow(
         jobs.close()
         progresses.close()
     if job.state == records.CANCELLED:
-        raise JobFailedError(f"job {job.id} was cancelled; the same command starts it again")
+        raise JobFailedError(f"job {job.id} was cancelled; the same command runs it again")
     if job.state == records.FAILED:
         raise JobFailedError(f"job {job.id} failed: {job.error}")
     catalog.confirm_sealed(etcd, job.folder)
@@ -262,7 +298,8 @@ def forecast(etcd: Etcd, dataset: str, options: JobOptions, patience: float) -> 
 def cancel(etcd: Etcd, job_id: str) -> str:
     """Once this returns, the job cannot commit unless it is run again. Returns its state."""
     while (job := records.find(etcd, job_id)).is_active:
-        writes = [job.put(state=records.CANCELLED), *catalog.abandon_folder(job.folder)]
+        leave = suspension.suspend if job.spec and not job.replaces else catalog.abandon_folder
+        writes = [job.put(state=records.CANCELLED), *leave(job.folder)]
         if etcd.txn([job.is_unchanged], writes, idempotent=True).succeeded:
             _confirm_ended(etcd, job, may_stay=True)
             return records.CANCELLED
@@ -277,7 +314,7 @@ def _confirm_ended(etcd: Etcd, job: Job, *, may_stay: bool) -> None:
     stopped = (records.CANCELLED, records.FAILED) if may_stay else ()
 
     def is_done(found: list[Entry]) -> bool:
-        return all(now.folder != job.folder or now.state in stopped for now in map(Job.decode, found))
+        return all(now.run != job.run or now.state in stopped for now in map(Job.decode, found))
 
     catalog.confirm(etcd, f"job {job.id}", [Get(JOBS + job.id)], is_done)
 

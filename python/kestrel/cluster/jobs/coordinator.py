@@ -1,4 +1,4 @@
-"""The coordinator: whichever control node holds the lease runs the queued jobs, oldest first.
+"""The coordinator: whichever control node holds the lease runs the queued jobs, by priority and then oldest first.
 
 It is a thread of that node's worker, so it is connected to Ray and to every store before a job arrives.
 It keeps nothing that matters: its successor goes on from the receipts and files in the stores, and from the
@@ -78,6 +78,8 @@ class _Coordinator:
         )
         self._execution = Execution(context, leadership, self._detector)
         self._has_left = False
+        #: The jobs as they were last looked at, and the id of the one that came first.
+        self._first: tuple[object, str | None] = (None, None)
         self._answering: set[str] = set()
         self._seat = Mirror(context.etcd, COORDINATOR)
         self._jobs = Mirror(context.etcd, JOBS, resumes=False)
@@ -88,7 +90,8 @@ class _Coordinator:
         try:
             while not self._must_leave():
                 if job := self._jobs.wait(records.next_job, timeout=0.5):
-                    self._run(job)
+                    if self._make_way_for(job):
+                        self._run(job)
                     # Until the mirror shows what became of it, it would seem to need running again.
                     self._jobs.wait(lambda entries, job=job: records.next_job(entries) != job, timeout=0.5)
         finally:
@@ -106,7 +109,26 @@ class _Coordinator:
     def _is_over(self, job: Job) -> bool:
         is_current = self._jobs.revision >= job.revision
         entry = self._jobs.entries().get(JOBS + job.id)
-        return (is_current and (entry is None or entry.modified != job.revision)) or self._must_leave()
+        has_changed = entry is None or entry.modified != job.revision
+        return (is_current and (has_changed or self._is_outranked(job))) or self._must_leave()
+
+    def _is_outranked(self, job: Job) -> bool:
+        """This is asked at every step. Another job's damaged record is no reason to stop."""
+        if (entries := self._jobs.entries()) is not self._first[0]:
+            self._first = entries, None
+            with contextlib.suppress(Garbled):
+                first = records.next_job(entries)
+                self._first = entries, first.id if first else None
+        return self._first[1] not in (None, job.id)
+
+    def _make_way_for(self, job: Job) -> bool:
+        """Puts any other running job back in the queue, and returns whether that is done."""
+        others = [other for other in records.running(self._jobs.entries()) if other.id != job.id]
+        try:
+            return all(map(self._execution.preempt, others))
+        except UnavailableError as error:
+            log.warning("job %s waits for etcd: %s", job.id, error)
+            return False
 
     def _run(self, job: Job) -> None:
         try:
@@ -118,7 +140,7 @@ class _Coordinator:
             # The next turn would end the same way, and the job would never end.
             log.exception("job %s", job.id)
             entry = self._context.etcd.get(JOBS + job.id)
-            if entry and (now := Job.decode(entry)).is_active and now.folder == job.folder:
+            if entry and (now := Job.decode(entry)).is_active and now.run == job.run:
                 self._execution.fail(now, _reason(error))
 
     def _serve_forecasts(self) -> None:

@@ -5,24 +5,22 @@ from __future__ import annotations
 import contextlib
 import json
 import logging
-import statistics
 import threading
 import time
 from collections.abc import Callable
-from concurrent.futures import ThreadPoolExecutor
 from dataclasses import replace
 from functools import partial
 from typing import TYPE_CHECKING
 
 from kestrel import _native
 from kestrel.cluster import membership
-from kestrel.cluster.catalog import catalog, records
+from kestrel.cluster.catalog import catalog, keys, records, suspension
 from kestrel.cluster.catalog.manifest import DurableFile, Result, Snapshot
 from kestrel.cluster.catalog.records import Job
 from kestrel.cluster.context import Context
 from kestrel.cluster.errors import Garbled
 from kestrel.cluster.etcd import Clause, Entry, Get, Leadership, Modified, Put, request_bytes_max
-from kestrel.cluster.jobs import question, remake, sizing
+from kestrel.cluster.jobs import disk_room, question, remake, resumption, sizing
 from kestrel.cluster.jobs.client import queue_writes
 from kestrel.cluster.jobs.commit import commit_writes, have_vanished, wait_at_the_gate
 from kestrel.cluster.jobs.early_check import EarlyCheck
@@ -46,8 +44,6 @@ if TYPE_CHECKING:
 
 log = logging.getLogger(__name__)
 
-#: How many hosts are asked at once for their free space, and how long each has to answer.
-_SPACE_CALLS_MAX, _SPACE_SECONDS = 128, 2.0
 #: As many as the failures that the schedule allows one task.
 _BARREN_TURNS_MAX = 16
 #: In a cluster this large, coordinating is work enough for a node.
@@ -72,26 +68,31 @@ class Execution:
 
     def _run_job(self, job: Job, is_over: Callable[[Job], bool]) -> None:
         is_takeover = job.state == records.RUNNING
+        is_resumed = not is_takeover and job.spec is not None
         if is_takeover and not self._etcd.txn(self._guards(job)).succeeded:
             return  # Old news: most often this very coordinator has just ended it.
         _check_options(job.options)
         job, snapshot = question.borne_out(self._etcd, job, self._snapshot(job.dataset, job.id))
         _check_question(job, snapshot)
+        if is_resumed and not (job := self._resumed(job, snapshot)):
+            return
+        # Only now, since a drain does not wait for a job that is suspended.
         excluded = self._excluded()
+        is_new = not (is_takeover or is_resumed)
         repeats = partial(self._repeats, snapshot, lambda: is_over(job))
         left_out = []
         if job.options.get("on_repeat"):
             snapshot, left_out = repeats().left_out(job.folder)
-        elif not is_takeover:
+        elif is_new:
             try:
                 refuse_repeated_keys(self._context, snapshot, lambda: is_over(job))
             except RepeatedKey as error:
                 raise JobFailedError(f"{error}{repeats().listed()}") from None
-        if not is_takeover:
+        if is_new:
             spec = self._spec(snapshot, job.options, excluded)
             spec["earlier_bytes"] = sum(job.earlier_runs.values())
             job = replace(job, state=records.RUNNING, started=time.time(), spec=spec)
-        else:
+        elif is_takeover:
             job = job.after_lost_turn(records.history(self._etcd, job.id))
         # Writing the record, even unchanged, shuts out every earlier turn.
         taken = self._etcd.txn(self._guards(job), [job.put(), Get(records.PROGRESS + job.id)])
@@ -119,14 +120,15 @@ class Execution:
             return outcome.succeeded
 
         driver = Driver(self._detector, setup, seconds, self._and_too_small(excluded, job.spec), record)
-        if is_takeover and not self._take_over(driver, job, earlier):
+        if not is_new and not self._take_over(driver, job, earlier, is_resumed):
             driver.close()
-            self._start_again(job)
+            # This release's tasks might misread those files.
+            self._start_again(job, "was begun by another release")
             return
         publisher = Publisher(self._context, job.id, lambda: self._guards(job), earlier)
-        relocated_at, lacks_stand_in = 0.0, threading.Event()
+        relocated_at, lacks_stand_in, plan = 0.0, threading.Event(), None
         early_check = EarlyCheck()
-        if not (is_takeover or job.options.get("on_repeat")):
+        if is_new and not job.options.get("on_repeat"):
             early_check.start(self._context, snapshot)
         with (
             contextlib.closing(driver.steps()) as steps,
@@ -139,6 +141,9 @@ class Execution:
                     driver.has_successor = self._goes_on(job)
                     return
                 publisher.offer(driver)
+                if not plan and (plan := driver.schedule.plan()):
+                    to_write = json.loads(plan)["chosen"]["disk_bytes"] * (1 - earlier.get("progress", 0.0))
+                    driver.in_background(partial(self._clear_disks, job.spec, to_write))
                 self._detector.adapt_timeout(driver.schedule.round(), driver.now())
                 if publisher.is_stalled and driver.now() > relocated_at + _RELOCATE_SECONDS:
                     relocated_at = driver.now()
@@ -151,7 +156,36 @@ class Execution:
                 # The tasks stop at the first. If the others cannot be found, that one is still worth naming.
                 with contextlib.suppress(KestrelError):
                     reason += repeats().listed()
-        self.fail(job, reason)
+        tasks_done = json.loads(driver.schedule.progress())["history"]["tasks_done"]
+        self.fail(job, reason, suspends=resumption.survives(job, failure, tasks_done) and not job.replaces)
+
+    def _resumed(self, job: Job, snapshot: Snapshot) -> Job | None:
+        """The job once it runs in its suspended folder again. None if its turn is over, or it must start afresh."""
+        progress, opened = catalog.read(
+            self._etcd, [Get(records.PROGRESS + job.id), Get(keys.writing(job.folder))]
+        ).reads
+        earlier = progress[0].value if progress else {}
+        if not opened:
+            return self._start_again(job, "has lost its files")
+        spec_now = self._spec(snapshot, job.options, self._excluded())
+        if not resumption.still_suits(job.spec, spec_now, earlier.get("progress", 0.0)):
+            return self._start_again(job, "was planned for other nodes")
+        job = replace(job, state=records.RUNNING, started=time.time() - earlier.get("seconds", 0.0))
+        writes = [job.put(), *suspension.unmark(job.folder)]
+        outcome = self._etcd.txn(self._guards(job) + catalog.is_open(job.folder), writes)
+        return replace(job, revision=outcome.revision) if outcome.succeeded else None
+
+    def preempt(self, job: Job) -> bool:
+        """Puts a running job back in the queue, and returns whether it did. Call it between turns."""
+        writes = [job.put(state=records.QUEUED, keeps_place=True), *suspension.suspend(job.folder)]
+        if not self._etcd.txn(self._guards(job), writes).succeeded:
+            return False
+        log.info("job %s makes way for one of higher priority", job.id)
+        # These attempts may be those of a coordinator that was lost.
+        for actor in filter(None, (live.actor for live in self._detector.live_nodes().values())):
+            actor.cancel.remote(job.folder, None)
+            actor.release.remote(job.folder)
+        return True
 
     def _repeats(self, snapshot: Snapshot, is_over: Callable[[], bool]) -> Repeats:
         """It is imported late, since it loads Arrow."""
@@ -165,9 +199,9 @@ class Execution:
         return self._etcd.from_a_sound_member(read, (JobFailedError, Garbled))
 
     def _goes_on(self, job: Job) -> bool:
-        """Whether the job is still running, though this turn at it is over."""
-        entry = self._etcd.get(records.JOBS + job.id)
-        return entry is not None and (now := Job.decode(entry)).is_active and now.folder == job.folder
+        """Whether the job is to go on running, though this turn at it is over."""
+        first = records.next_job({entry.key: entry for entry in self._etcd.list(records.JOBS)})
+        return first is not None and first.state == records.RUNNING and first.folder == job.folder
 
     def _guards(self, job: Job) -> list[Clause]:
         return [self._leadership.guard, job.is_unchanged]
@@ -180,13 +214,14 @@ class Execution:
     def _spec(self, snapshot: Snapshot, options: dict, excluded: Excluded) -> dict:
         """Raises `JobFailedError` if a worker is too small to plan the job."""
         members = self._members(excluded)
+        room = disk_room.measure(self._context, self._detector.store, members)
         spec = {
             **options,
             "dim": snapshot.dim,
             "metric": snapshot.metric,
             "points": snapshot.points,
             "shards": len(snapshot.shards),
-            "worker_disk_bytes": self._typical_disk_bytes(members),
+            "worker_disk_bytes": room.available if room else None,
         }
         return sizing.sized_for(spec, members or [self._context.node])
 
@@ -198,19 +233,12 @@ class Execution:
     def _and_too_small(self, excluded: Excluded, spec: dict) -> Excluded:
         return excluded._replace(tasks=excluded.tasks | sizing.too_small(spec, self._members(excluded)))
 
-    def _typical_disk_bytes(self, members: list[Member]) -> int | None:
-        """A node's share of its host's free space, on the median host: the schedule goes round a disk that fills."""
-        store = self._detector.store.impatient(timeout=_SPACE_SECONDS)
-        hosts = {member.host: member for member in members}
-        with ThreadPoolExecutor(_SPACE_CALLS_MAX, "free space") as pool:
-            calls = {host: pool.submit(store.space, member.peer) for host, member in hosts.items()}
-        shares = [
-            call.result()[0] // max(1, len(self._context.config.nodes_on(host)))
-            for host, call in calls.items()
-            if not call.exception()
-        ]
-        # One disk must not speak for all because the others were slow to answer.
-        return statistics.median_high(shares) if 2 * len(shares) > len(hosts) else None
+    def _clear_disks(self, spec: dict, bytes_to_write: float) -> None:
+        """Has suspended jobs make room, if they must."""
+        if self._etcd.list(keys.SUSPENDED, fast=True):
+            members = self._members(self._excluded())
+            if room := disk_room.measure(self._context, self._detector.store, members):
+                room.clear_for(self._etcd, bytes_to_write / spec["workers"])
 
     def _setup(self, folder: str, spec: dict, snapshot: Snapshot, revision: int) -> dict:
         shards = [
@@ -233,7 +261,7 @@ class Execution:
             "redundancy": Redundancy.of(membership.members(self._etcd).values())._asdict(),
         }
 
-    def _take_over(self, driver: Driver, job: Job, earlier: dict) -> bool:
+    def _take_over(self, driver: Driver, job: Job, earlier: dict, is_resumed: bool) -> bool:
         deadline = time.monotonic() + _REJOIN_SECONDS
         while time.monotonic() < deadline:
             if (
@@ -244,12 +272,13 @@ class Execution:
             time.sleep(0.01)
         here, former = self._context.node.name, earlier.get("coordinator", "another node")
         what = "took the job up again" if former == here else f"took over as coordinator from {former}"
+        what = "resumed the job" if is_resumed else what
         driver.tell("fault", {"time": driver.now(), "node": here, "what": what})
         return driver.inherit()
 
-    def _start_again(self, job: Job) -> None:
-        """Queues the job with an empty folder, since this release's tasks might misread the files in its own."""
-        log.warning("job %s was begun by another release, and starts again", job.id)
+    def _start_again(self, job: Job, why: str) -> None:
+        """Queues the job with an empty folder."""
+        log.warning("job %s %s, and starts again", job.id, why)
         fresh = Job(
             job.id,
             job.dataset,
@@ -257,8 +286,11 @@ class Execution:
             catalog.new_folder("job"),
             submitted=job.submitted,
             replaces=job.replaces,
+            priority=job.priority,
+            keeps_place=True,
         )
-        writes = [*catalog.abandon_folder(job.folder), *queue_writes(self._etcd, fresh, after=job)]
+        writes = catalog.abandon_folder(job.folder) + suspension.unmark(job.folder)
+        writes += queue_writes(self._etcd, fresh, after=job)
         self._etcd.txn(self._guards(job), writes)
 
     def _relocate(
@@ -306,7 +338,7 @@ class Execution:
             DurableFile(f["path"].split("/")[-1], f["bytes"], f["checksum"], f["rows"], tuple(f["nodes"]))
             for f in driver.ending["files"]
         ]
-        report = json.loads(driver.schedule.report(driver.now()))
+        report = driver.report(first_turn=job.resumed_after)
         report |= {
             "job": owner.id,
             "dataset": job.dataset,
@@ -338,10 +370,11 @@ class Execution:
         _native.failpoint("commit.after")
         log.info("job %s: %s", job.id, "committed" if is_committed else "the commit was refused")
 
-    def fail(self, job: Job, reason: str, *, unpins: bool = False) -> None:
-        """Records why the job failed, and gives its folder up to garbage collection."""
+    def fail(self, job: Job, reason: str, *, unpins: bool = False, suspends: bool = False) -> None:
+        """Records why the job failed, and gives its folder up to garbage collection, or `suspends` it."""
         log.warning("job %s failed: %s", job.id, reason)
-        writes = job.failure(reason, unpins=unpins) + catalog.abandon_folder(job.folder)
+        leave = suspension.suspend if suspends else catalog.abandon_folder
+        writes = job.failure(reason, unpins=unpins) + leave(job.folder)
         self._etcd.txn(self._guards(job), writes, idempotent=True)
 
     def forecast(self, request: Entry, is_over: Callable[[], bool]) -> dict | None:

@@ -7,9 +7,10 @@ from datetime import date
 
 from kestrel.cluster.catalog import catalog, datasets, records
 from kestrel.cluster.etcd import Etcd
-from kestrel.cluster.jobs import client
+from kestrel.cluster.jobs import client, resumption
 from kestrel.cluster.restore import completeness
 from kestrel.cluster.storage.drop import drop
+from kestrel.core.options import JobOptions
 from kestrel.errors import InputError, NotFoundError
 
 
@@ -49,8 +50,8 @@ def _is_before(name: str, first: date | None) -> bool:
     return False
 
 
-def delete_if_stale(etcd: Etcd, job_id: str, dataset: str, same_batches: bool) -> bool:
-    """Deletes this job of the dataset if it has stopped short, or has other batches than the dataset has now."""
+def delete_if_stale(etcd: Etcd, job_id: str, dataset: str, options: JobOptions, same_batches: bool) -> bool:
+    """Deletes this job of the dataset if it has other batches than the dataset has now, or has stopped for good."""
     if same_batches:
         raise InputError("a job cannot both start afresh and keep its batches; ask for one of them")
     try:
@@ -64,12 +65,12 @@ def delete_if_stale(etcd: Etcd, job_id: str, dataset: str, same_batches: bool) -
     completeness.check_dataset(etcd, dataset)
     if job.state == records.COMMITTED:
         own = catalog.committed(etcd, job_id)[1]["batch_folders"]
+    elif job.is_active or (
+        resumption.is_possible(etcd, job) and not client.differences(job, dataset, options)
+    ):
+        own = [batch.folder for batch in catalog.snapshot(etcd, dataset, job_id).batches]
     else:
-        own = (
-            [batch.folder for batch in catalog.snapshot(etcd, dataset, job_id).batches]
-            if job.is_active
-            else []
-        )
+        own = []
     if is_stale := set(own) != set(live):
         client.delete(etcd, job_id)
     return is_stale

@@ -45,7 +45,15 @@ def batches_for(etcd: Etcd, job: Job) -> list[str] | None:
 def of(job: Job) -> Job:
     """A new run of the job's remake."""
     folder = catalog.new_folder("job")
-    return Job(job.id + SUFFIX, job.dataset, job.options, folder, submitted=time.time(), replaces=job.folder)
+    return Job(
+        job.id + SUFFIX,
+        job.dataset,
+        job.options,
+        folder,
+        submitted=time.time(),
+        replaces=job.folder,
+        priority=job.priority,
+    )
 
 
 def original(etcd: Etcd, remake: Job) -> Job | None:

@@ -6,7 +6,7 @@ from collections.abc import Callable, Iterable
 
 from kestrel import _native
 from kestrel.cluster import membership
-from kestrel.cluster.catalog import catalog, keys
+from kestrel.cluster.catalog import catalog, keys, suspension
 from kestrel.cluster.catalog.copies import CopyList, Overtaken
 from kestrel.cluster.catalog.manifest import DurableFile
 from kestrel.cluster.config import Config
@@ -50,8 +50,8 @@ def drain(config: Config, etcd: Etcd, node: str, progress: Callable[[int], None]
     for_takers = _Patience(node, _STALLS_MAX * stall_seconds * config.oversubscription, _NOT_TAKEN)
     while True:
         _check_not_undone(etcd, node, mark)
-        (opened,) = etcd.txn(then=[_OPEN_FOLDERS]).reads
-        under_way &= {entry.key for entry in opened}
+        opened, marks = etcd.txn(then=[_OPEN_FOLDERS, Get(keys.SUSPENDED, prefix=True)]).reads
+        under_way &= {entry.key for entry in opened} - set(map(keys.writing, suspension.by_folder(marks)))
         under_way -= {
             keys.WRITING + job.folder for job in jobs if notice.has_released(etcd, job, node, mark.created)
         }

@@ -7,7 +7,7 @@ import random
 import threading
 from collections.abc import Iterable, Iterator
 
-from kestrel.cluster.catalog import datasets, keys
+from kestrel.cluster.catalog import datasets, keys, suspension
 from kestrel.cluster.catalog.copies import CopyList, Overtaken
 from kestrel.cluster.catalog.manifest import DurableFile
 from kestrel.cluster.context import Context
@@ -15,7 +15,7 @@ from kestrel.cluster.disk import Disk, State
 from kestrel.cluster.errors import Garbled
 from kestrel.cluster.etcd import Get, Mirror
 from kestrel.cluster.membership import FAILING, assemble_failing
-from kestrel.cluster.repair import rebalance
+from kestrel.cluster.repair import eviction, rebalance
 from kestrel.cluster.repair.garbage_collection import collect
 from kestrel.cluster.repair.health import files_in
 from kestrel.cluster.repair.holdings import Holding, Holdings
@@ -132,7 +132,9 @@ class _Maintenance:
         self._absences = Absences(context.config.settings.repair_after_seconds)
         self._labels = Labels(context.etcd, context.node, self._disk)
         self._sealed_changed = threading.Event()
-        self._mirrors = {prefix: Mirror(context.etcd, prefix) for prefix in (keys.DRAINING, FAILING)}
+        self._mirrors = {
+            prefix: Mirror(context.etcd, prefix) for prefix in (keys.DRAINING, keys.SUSPENDED, FAILING)
+        }
         for prefix in (keys.MANIFESTS, keys.COPIES):
             self._mirrors[prefix] = Mirror(context.etcd, prefix, self._sealed_changed.set)
         self._closed = threading.Event()
@@ -199,6 +201,11 @@ class _Maintenance:
             with _passing_over("the purge of dropped batches", Garbled):
                 datasets.purge_dropped(etcd)
         listing = self._holdings.listing(self._disk)
+        suspended = suspension.by_folder(self._mirrors[keys.SUSPENDED].entries().values())
+        if node == min(members):
+            eviction.evict_expired(self._context, suspended)
+        with _passing_over("the eviction of suspended jobs"):
+            eviction.evict_for_this_disk(self._context, suspended, self._disk, listing)
         unknown = []
         with _passing_over("garbage collection"):
             unknown = collect(etcd, self._disk, listing, self._holdings, self._labels)
@@ -207,7 +214,7 @@ class _Maintenance:
         self._absences.forget(members)
         repair = self._repair(members)
         held = list(self._holdings.compare(listing))
-        if not all(map(self._holdings.is_sealed, listing.keys() - unknown)):
+        if not all(map(self._holdings.is_sealed, listing.keys() - unknown - suspended.keys())):
             scrub_bytes *= _SCRUB_SHARE_WHEN_BUSY
         due = self._stuck.due(filter(repair.wants, held), circumstances=(members.keys(), repair.draining))
         for holding in [*self._scrub(held, unknown, scrub_bytes), *due]:

@@ -161,7 +161,9 @@ def _end_what_was_running(catalog: Etcd, guard: Sequence[Clause] = (), unpins: b
         forget = Delete(keys.known(entry.key.removeprefix(keys.WRITING)))
         catalog.txn([*guard, Exists(entry.key)], [forget], idempotent=True)
     reads = [Get(keys.JOBS, True), Get("", True, keys_only=True)]
-    closed = catalog.txn(guard, [Delete(keys.WRITING, True), *reads], idempotent=True)
+    closed = catalog.txn(
+        guard, [Delete(keys.WRITING, True), Delete(keys.SUSPENDED, True), *reads], idempotent=True
+    )
     if not closed.succeeded:
         return
     jobs, everything = closed.reads

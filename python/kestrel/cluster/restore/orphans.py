@@ -20,6 +20,7 @@ from kestrel._native import StoreError
 from kestrel.cluster import membership
 from kestrel.cluster.catalog import catalog, datasets, features, keys
 from kestrel.cluster.catalog.manifest import Batch, DurableFile, Manifest, Result
+from kestrel.cluster.catalog.records import ACTIVE
 from kestrel.cluster.config import Config
 from kestrel.cluster.etcd import Clause, Delete, Entry, Etcd, Exists, Get, Modified, Put
 from kestrel.cluster.failures import explain, is_loss
@@ -163,10 +164,10 @@ def _adopt_job(
 ) -> str:
     job_key, replaced = keys.JOBS + result.job, []
     found, committed = catalog.read(etcd, [Get(job_key), Get(keys.result(result.job))]).reads
-    # The backup may hold this very job, from before it committed. One that failed or was cancelled has no files.
+    # The backup may hold this very job, from before it committed. One that failed or was cancelled has no result.
     if found and (other := found[0].value)["folder"] != result.folder:
         remedy = f"`kestrel delete {result.job}`"
-        is_running = etcd.get(keys.writing(other["folder"]))
+        is_running = other["state"] in ACTIVE
         if is_running or (committed and not _is_gone(config, etcd, other["folder"], remedy)):
             raise ConflictError(
                 f"the catalog has another job {result.job}, and {result.folder} is the last copy of this one: "

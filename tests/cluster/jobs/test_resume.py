@@ -1,0 +1,255 @@
+"""A job that is stopped, or makes way for another, keeps what it has finished: for a time, and while there is room."""
+
+import os
+import shutil
+import subprocess
+
+import numpy as np
+import pytest
+from kestrel import errors
+from kestrel.cluster.catalog import keys, records, suspension
+from kestrel.cluster.jobs import resumption
+from kestrel.cluster.jobs.disk_room import DiskRoom
+from kestrel.cluster.repair.eviction import KEPT_SECONDS_MAX
+
+from tests.cluster.jobs.test_head_loss import cloud
+from tests.cluster.jobs.test_setbacks import unseat, wait_for_stage
+
+#: With parts, the borders' rules depend on the measured pace.
+OPTIONS = {"parts": 4, "regions": 3}
+#: A job that starts afresh after a whole run has copied its points twice.
+pytestmark = pytest.mark.filterwarnings("ignore:replication ended.*from runs that failed")
+WORDS = [f"--{name}={value}" for name, value in OPTIONS.items()]
+
+
+@pytest.fixture(scope="module")
+def shared_rig(start_module_rig):
+    rig = start_module_rig(3, stall_seconds=8)
+    rig.client.ingest("cloud", cloud(40_000))
+    rig.client.ingest("small", rig.points(300))
+    rig.calm = rig.client.run("cloud", "calm", **OPTIONS).report
+    return rig
+
+
+@pytest.fixture
+def rig(shared_rig):
+    yield shared_rig
+    release(shared_rig)
+    for job in shared_rig.client.jobs():
+        shared_rig.client.delete(job["id"])
+
+
+def release(rig) -> None:
+    for file in sorted((rig.folder / "failpoints").iterdir()):
+        file.unlink(missing_ok=True)
+
+
+def held_at(rig, job: str, stage: str, *words: str, dataset: str = "cloud") -> str:
+    """Starts the job, and returns its folder once it stands at that stage."""
+    rig.arm(f"task.{stage}.start", "always hold")
+    rig.kestrel("run", dataset, f"--job={job}", "--detach", *WORDS, *words)
+    rig.until(lambda: stage in records.history(rig.etcd, job).get("attempts", ()))
+    return records.find(rig.etcd, job).folder
+
+
+def cancelled_at(rig, job: str, stage: str, dataset: str = "cloud") -> str:
+    folder = held_at(rig, job, stage, dataset=dataset)
+    rig.client.cancel(job)
+    release(rig)
+    return folder
+
+
+def finish(rig, job: str, **options) -> dict:
+    report = rig.client.run("cloud", job, **OPTIONS | options).report
+    assert report["digest"] == rig.calm["digest"]
+    return report
+
+
+def stages_after_resuming(report: dict) -> set[str]:
+    resumed = max(fault["time"] for fault in report["faults"] if fault["what"] == "resumed the job")
+    return {span["task"]["stage"] for span in report["timeline"] if span["start"] >= resumed}
+
+
+def states(rig) -> dict[str, str]:
+    return {job["id"]: job["state"] for job in rig.client.jobs()}
+
+
+def test_a_job_that_is_cancelled_again_and_again_goes_on_under_one_plan_and_one_pace(rig):
+    folders, paces = set(), []
+    for stage in ("route", "search", "balance", "finish"):
+        folders.add(cancelled_at(rig, "stuttering", stage))
+        paces.append(records.find(rig.etcd, "stuttering").spec.get("pace"))
+    with pytest.raises(errors.NotCommittedError):
+        rig.client.result("stuttering")
+    assert "its finished work is kept" in rig.kestrel("jobs").stdout
+    report = finish(rig, "stuttering")
+    assert folders == {records.find(rig.etcd, "stuttering").folder}
+    assert paces[0] is None and paces[2] and paces[2] == paces[3]
+    assert not stages_after_resuming(report) & {"plan", "route", "index", "search", "balance"}
+    total = sum(span["cpu_seconds"] for span in report["timeline"])
+    assert report["cpu_seconds"] + report["cpu_seconds_resumed"] == pytest.approx(total, rel=0.1)
+    assert not rig.etcd.list(keys.SUSPENDED)
+    rig.until(rig.is_settled)
+
+
+def test_tasks_that_are_cancelled_as_they_compute_do_not_fetch_their_points_again(rig):
+    rig.client.ingest("hard", np.random.default_rng(1).standard_normal((60_000, 48), np.float32))
+    rig.arm("task.home.computed", "always hold")
+    rig.kestrel("run", "hard", "--job=cut", "--detach", "--regions=3", "--parts=1", "--segments=1")
+    folder = records.find(rig.etcd, "cut").folder
+    wait_for_stage(rig.cluster, "cut", "home")
+
+    def count(pattern: str) -> int:
+        return len({file.name for node in rig.config.nodes for file in rig.path(node, folder).glob(pattern)})
+
+    rig.until(lambda: count("fetched-for-home-*") == 3)
+    rig.client.cancel("cut")
+    # It runs no `home`, and commits only after the coordinator has told the workers to stop the other.
+    rig.client.run("small", "next", parts=2)
+    release(rig)
+    rig.until(lambda: not count("interim-*"))
+    report = rig.client.run("hard", "cut", regions=3, parts=1, segments=1).report
+    points = report["kinds"]["points"]
+    assert points["read_bytes"] < 1.5 * points["written_bytes"]
+
+
+def test_a_job_that_failed_goes_on_unless_its_retry_got_no_further(rig):
+    def fail(job: str) -> str:
+        rig.arm("task.balance.start", "always enospc")
+        with pytest.raises(errors.JobFailedError, match="cannot store"):
+            rig.client.run("cloud", job, **OPTIONS)
+        release(rig)
+        return records.find(rig.etcd, job).folder
+
+    fail("once")
+    assert "route" not in stages_after_resuming(finish(rig, "once", afresh=True))
+    folder = fail("twice")
+    assert fail("twice") == folder
+    rig.until(lambda: folder not in rig.folders_on_disks())
+    assert "cpu_seconds_resumed" not in finish(rig, "twice")
+
+
+def test_rules_are_not_used_without_the_pace_that_they_were_chosen_by(rig):
+    folder = cancelled_at(rig, "paceless", "finish")
+    job = records.find(rig.etcd, "paceless")
+    rig.etcd.txn(then=[job.put(spec=job.spec | {"pace": None})])
+    with pytest.raises(errors.JobFailedError, match="pace"):
+        finish(rig, "paceless")
+    finish(rig, "paceless")
+    assert records.find(rig.etcd, "paceless").folder != folder
+
+
+def test_nothing_is_kept_for_other_batches_or_other_options(rig):
+    rig.client.ingest("growing", rig.points(3000))
+    cancelled_at(rig, "night", "finish", "growing")
+    with pytest.raises(errors.ConflictError, match="k 20, not 5"):
+        rig.client.run("growing", "night", k=5, **OPTIONS)
+    rig.client.ingest("growing", rig.points(100, 3000))
+    result = rig.client.run("growing", "night", afresh=True, **OPTIONS)
+    assert len(result) == 3100 and "cpu_seconds_resumed" not in result.report
+    cancelled_at(rig, "other-k", "finish", "growing")
+    assert "cpu_seconds_resumed" not in rig.client.run("growing", "other-k", k=5, afresh=True).report
+
+
+def test_kept_files_go_when_their_time_is_up_and_the_folder_is_never_used_again(rig):
+    folder = cancelled_at(rig, "stale", "finish")
+    rig.wait_for_a_collection("node0")
+    assert folder in rig.folders_on_disks()
+    mark = rig.etcd.get(keys.suspended(folder))
+    rig.etcd.put(mark.key, {"since": mark.value["since"] - KEPT_SECONDS_MAX})
+    rig.until(lambda: folder not in rig.folders_on_disks())
+    assert finish(rig, "stale")["replication"] > rig.calm["replication"] + 0.5
+    assert records.find(rig.etcd, "stale").folder != folder
+
+
+def test_a_node_that_is_late_to_give_a_folder_up_leaves_the_resumed_job_alone(rig):
+    folder = cancelled_at(rig, "raced", "search")
+    mark = rig.etcd.get(keys.suspended(folder))
+    held_at(rig, "raced", "finish")
+    suspension.evict(rig.etcd, mark, "it is late")
+    release(rig)
+    finish(rig, "raced")
+    assert records.find(rig.etcd, "raced").folder == folder
+
+
+def test_a_job_that_was_cancelled_as_it_committed_leaves_nothing_to_adopt(rig):
+    rig.arm("commit.before")
+    rig.kestrel("run", "small", "--job=labelled", "--detach")
+    rig.caught("commit.before")
+    rig.client.cancel("labelled")
+    folder = records.find(rig.etcd, "labelled").folder
+    rig.until(lambda: folder not in rig.folders_on_disks())
+
+
+def test_a_drain_does_not_wait_for_a_stopped_job_which_then_goes_on_without_the_node(rig):
+    cancelled_at(rig, "left-behind", "balance")
+    try:
+        rig.kestrel("drain", "node2")
+        assert "plan" not in stages_after_resuming(finish(rig, "left-behind"))
+    finally:
+        rig.kestrel("drain", "node2", "--undo")
+
+
+def test_higher_jobs_run_at_once_and_the_lower_resumes_before_those_that_came_after_it(rig):
+    folder = held_at(rig, "analyst", "balance", "--priority=low")
+    rig.kestrel("run", "small", "--job=later", "--priority=low", "--detach")
+    rig.client.run("small", "plain")
+    rig.until(lambda: states(rig)["analyst"] == "running")
+    rig.client.run("small", "night", priority="high")
+    rig.until(lambda: states(rig)["analyst"] == "running")
+    assert states(rig)["later"] == "queued"
+    # The same command with another priority changes that of a job which waits.
+    rig.kestrel("run", "small", "--job=later", "--priority=normal")
+    release(rig)
+    assert not stages_after_resuming(finish(rig, "analyst")) & {"plan", "route", "index"}
+    assert (job := records.find(rig.etcd, "analyst")).folder == folder and job.priority == "low"
+
+
+def test_a_job_that_made_way_outlives_its_coordinator_and_the_loss_of_its_files(rig):
+    folder = held_at(rig, "analyst", "balance")
+    rig.arm("task.home.start", "always hold")
+    rig.kestrel("run", "small", "--job=night", "--priority=high", "--detach")
+    wait_for_stage(rig.cluster, "night", "home")
+    unseat(rig.cluster, "night")
+    assert states(rig) == {"analyst": "queued", "night": "running"}
+    room = DiskRoom(free=100, suspended=[(rig.etcd.get(keys.suspended(folder)), 1000)])
+    room.clear_for(rig.etcd, 10)
+    assert rig.etcd.get(keys.writing(folder))
+    room.clear_for(rig.etcd, 500)
+    rig.until(lambda: folder not in rig.folders_on_disks())
+    release(rig)
+    finish(rig, "analyst")
+    assert records.find(rig.etcd, "analyst").folder != folder
+
+
+def test_an_unknown_priority_is_refused(rig):
+    with pytest.raises(errors.InputError, match="choose low, normal or high"):
+        rig.client.run("small", "never", priority="urgent")
+
+
+def test_a_job_starts_afresh_on_smaller_nodes_or_if_far_more_of_them_would_end_it_sooner():
+    spec = {"workers": 10, "worker_threads": 2, "worker_memory_bytes": 8}
+    assert resumption.still_suits(spec, spec | {"workers": 7}, 0.1)
+    assert resumption.still_suits(spec, spec | {"workers": 40}, 0.8)
+    assert not resumption.still_suits(spec, spec | {"workers": 40}, 0.1)
+    assert not resumption.still_suits(spec, spec | {"worker_memory_bytes": 4}, 0.8)
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="a small disk needs root, to mount it")
+def test_kept_files_give_way_when_a_disk_is_short(rig, tmp_path):
+    disk = rig.config.nodes["node2"].dir
+    rig.kill("node2")
+    shutil.copytree(disk, tmp_path / "saved")
+    subprocess.run(["mount", "-t", "tmpfs", "-o", "size=128m", "tmpfs", disk], check=True)
+    try:
+        shutil.copytree(tmp_path / "saved", disk, dirs_exist_ok=True)
+        rig.cluster.up()
+        folder = cancelled_at(rig, "bulky", "finish")
+        rig.wait_for_a_collection("node2")
+        assert rig.path("node2", folder).exists()
+        (disk / "filler").write_bytes(bytes(shutil.disk_usage(disk).free - (256 << 10)))
+        rig.until(lambda: folder not in rig.folders_on_disks())
+        (disk / "filler").unlink()
+        finish(rig, "bulky")
+    finally:
+        subprocess.run(["umount", "--lazy", disk], check=True)
