@@ -10,7 +10,9 @@ from types import SimpleNamespace
 import pytest
 from kestrel import errors
 from kestrel.cluster.catalog import catalog, keys, records
+from kestrel.cluster.config import Config, Settings
 from kestrel.cluster.etcd import Delete, connect, majority
+from kestrel.cluster.etcd.connection import require_second_member
 from kestrel.cluster.jobs import client, question
 from kestrel.core.options import JobOptions
 from kestrel.core.system import Process
@@ -185,10 +187,10 @@ def two_urls_that_are_not_advertised(tmp_path):
 
 
 @contextlib.contextmanager
-def proxies(tmp_path, targets: list[str]):
+def proxies(tmp_path, targets: list[str], addresses=()):
     """One in front of each list of members. Each gives itself as the whole list."""
     with contextlib.ExitStack() as stack:
-        addresses = [f"127.0.0.1:{free_port()}" for _ in targets]
+        addresses = addresses or [f"127.0.0.1:{free_port()}" for _ in targets]
         for urls, address in zip(targets, addresses, strict=True):
             options = [f"--endpoints={urls}", f"--listen-addr={address}", f"--data-dir={tmp_path}/proxy"]
             proxy = subprocess.Popen(["etcd", "grpc-proxy", "start", *options], stderr=subprocess.DEVNULL)
@@ -256,6 +258,18 @@ def test_an_etcd_of_three_of_which_one_can_be_reached_is_refused(tmp_path, live,
         listed = [urls[0], urls[0].replace("127.0.0.1", "localhost")][:live]
         listed += [f"http://127.0.0.1:{free_port()}" for _ in range(dead)]
         assert_refused_at_the_start(listed, tmp_path / "cluster")
+
+
+def test_a_start_waits_for_a_second_member_that_is_reached_a_little_later(tmp_path):
+    with three_members(tmp_path, advertise_truly=False) as urls, ThreadPoolExecutor() as pool:
+        late = f"127.0.0.1:{free_port()}"
+        settings = Settings("0" * 32, etcd_endpoints=[urls[0], f"http://{late}"])
+        config = Config(tmp_path / "cluster.toml", settings, {}, {})
+        connect(config, patience=120).txn()
+        check = pool.submit(require_second_member, config)
+        wait([check], 1.5)
+        with proxies(tmp_path, urls[1:2], [late]):
+            assert check.exception() is None
 
 
 def test_the_advertised_members_stand_in_for_listed_addresses_that_are_silent(
