@@ -7,6 +7,7 @@ import signal
 import subprocess
 import sys
 import time
+from dataclasses import replace
 from pathlib import Path
 
 import pytest
@@ -132,17 +133,25 @@ def _clusters(tmp_path_factory):
 def _machines(tmp_path_factory):
     clusters = []
 
-    def start(hosts: int, nodes_each: int = 1, command: str = "host") -> Cluster:
+    def start(hosts: int, nodes_each: int = 1, command: str = "host", absent: int = 0) -> Cluster:
+        """The file also names `absent` hosts, which never start, and so can share their ports."""
         cluster = Cluster(tmp_path_factory.mktemp("machines"))
         clusters.append(cluster)
         addresses = [f"host{index}=127.0.0.1" for index in range(hosts)]
-        port = reserve_ports(hosts * (22 + 6 * nodes_each), cluster.dir)
+        port = reserve_ports((hosts + bool(absent)) * (ports_each := 22 + 6 * nodes_each), cluster.dir)
         layout = [f"--nodes-per-host={nodes_each}", f"--data-dir={cluster.dir}", f"--port={port}"]
         cluster.kestrel("init", cluster.dir, "--host", *addresses, *layout)
-        for name in cluster.config.hosts if command == "host" else cluster.config.nodes:
+        config, unused = cluster.config, port + hosts * ports_each
+        names, nodes = list(config.hosts if command == "host" else config.nodes), len(config.nodes)
+        for name in (f"absent{index}" for index in range(absent)):
+            place = {"name": name, "port": unused, "dir": cluster.dir / name}
+            config.hosts[name] = replace(config.hosts["host0"], **place)
+            config.nodes[name] = replace(config.nodes["host0-0"], host=name, **place)
+        config.save()
+        for name in names:
             cluster.children.append(cluster.popen(command, "--name", name, stdout=None, stderr=None))
         cluster.kestrel("etcd", "found")
-        cluster.wait_for(lambda status: all(node["worker_pid"] for node in status["nodes"]))
+        cluster.wait_for(lambda status: all(node["worker_pid"] for node in status["nodes"][:nodes]))
         return cluster
 
     yield start

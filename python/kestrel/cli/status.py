@@ -78,6 +78,8 @@ def _lines(state: dict):
     if state["may_be_replaced"]:
         yield f"DOUBT   all this may be out of date, and other commands refuse: {state['may_be_replaced']}"
     yield f"nodes   {up} of {len(nodes)} up, {workers} with a worker"
+    if idle := [node["name"] for node in nodes if node["state"] == "up" and not node["worker_pid"]]:
+        yield f"WORKERS are missing, so no task can run on {_some(idle)}: if that lasts, see launcher.log on Ray's head"
     for node in nodes:
         if node["disk_fault"]:
             yield f"DISK    of {node['name']} has failed, and its copies do not count: {node['disk_fault']}"

@@ -34,6 +34,8 @@ CATALOG_ID_FILE = "catalog-id"
 FORMER_NAMES = {"upkeep_seconds": "maintenance_seconds"}
 #: Preemptible machines commonly get 30 s, and a host needs a few of those to stop.
 NOTICE_SECONDS = 25
+#: Periods and timeouts were chosen for up to this many hosts. They grow with more, by up to `_PERIOD_SCALE_MAX` times.
+_HOSTS_AT_FULL_PACE, _PERIOD_SCALE_MAX = 33, 6.0
 #: These are left out of the file while they have these values, so that earlier releases can still read it.
 _UNWRITTEN = (("rack", ""), ("copyset", ""), ("copies", 2), ("notice_seconds", NOTICE_SECONDS))
 
@@ -246,6 +248,14 @@ class Config:
         if len({node.address for node in self.nodes.values()}) > 1:
             return 1.0
         return max(1.0, sum(node.cores for node in self.nodes.values()) / os.cpu_count())
+
+    @property
+    def period_scale(self) -> float:
+        """How much less often a large cluster polls, and how much longer it waits for a host that all are asking.
+
+        See journal/one-core-control-hosts.md.
+        """
+        return min(max(1.0, len(self.hosts) / _HOSTS_AT_FULL_PACE), _PERIOD_SCALE_MAX)
 
     @property
     def disk_stall_seconds(self) -> float:

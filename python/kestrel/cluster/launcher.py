@@ -33,6 +33,12 @@ START_SECONDS = (30, 60, 90)
 #: The pauses after a node's failures in a row; the last repeats. A worker's port stays taken for a minute after
 #: its death and a host has four for each node, so a node whose workers cannot join must not be given many.
 RETRY_SECONDS = (0.5, 1.5, 5, 15, 20)
+#: The most actors that start at once. A busy head then serves some soon, rather than all too late.
+STARTING_MAX = 64
+#: After this long an actor no longer counts among those, so that dead hosts do not hold up the others.
+TURN_SECONDS = 15
+#: In a large cluster, actors get longer to join while more than this many are starting.
+_FEW_STARTING = 8
 
 
 class _Starting(NamedTuple):
@@ -95,11 +101,17 @@ class ActorLauncher:
             paused = {
                 name for name, failures in self._failures.items() if failures.retry_at > time.monotonic()
             }
-            for member in members.values():
-                if not (member.worker or member.name in self._starting or member.name in paused):
-                    self._starting[member.name] = self._start(member)
+            due = [
+                m for m in members.values() if not (m.worker or m.name in self._starting or m.name in paused)
+            ]
+            for member in sorted(due, key=lambda member: self._overdue[member.name])[: self._room()]:
+                self._starting[member.name] = self._start(member)
             self._changed.wait(0.25 if self._starting or paused else None)
             time.sleep(0.01)  # Gathers the changes when hundreds of nodes start at once.
+
+    def _room(self) -> int:
+        now = time.monotonic()
+        return STARTING_MAX - sum(now - start.since < TURN_SECONDS for start in self._starting.values())
 
     def _start(self, member: Member) -> _Starting:
         name = f"{member.name}.{self._epoch}.{os.urandom(4).hex()}"
@@ -112,7 +124,9 @@ class ActorLauncher:
         return _Starting(member.incarnation, actor, joined, time.monotonic())
 
     def _patience(self, name: str) -> float:
-        return _step(START_SECONDS, self._overdue[name]) * self._config.oversubscription
+        """Where many are late, the head is busy. It would have to tell every raylet of each one that was given up."""
+        crowding = min(max(1.0, len(self._starting) / _FEW_STARTING), self._config.period_scale)
+        return _step(START_SECONDS, self._overdue[name]) * max(self._config.oversubscription, crowding)
 
     def _count_failure(self, member: Member) -> None:
         count = self._failures[member.name].count if member.name in self._failures else 0

@@ -4,8 +4,10 @@ from __future__ import annotations
 
 import logging
 import os
+import random
 import signal
 import threading
+from collections.abc import Iterator
 
 from kestrel import _native
 from kestrel.cluster import monitoring, web
@@ -35,6 +37,16 @@ log = logging.getLogger(__name__)
 _NOTICE_SECONDS = 3
 #: While control hosts are silent, each try of a node to catch up asks every host. So larger clusters try less often.
 _CATCH_UP_SECONDS_PER_NODE = 0.05
+#: The pause after a failure to join doubles, until all the nodes together would try 50 times a second.
+_JOIN_PAUSE_SECONDS, _JOIN_PAUSE_SECONDS_PER_NODE = 0.25, 0.02
+
+
+def join_pauses(nodes: int) -> Iterator[float]:
+    """The pauses after a node's failures in a row. They are random, so that nodes which fail together part."""
+    pause = _JOIN_PAUSE_SECONDS
+    while True:
+        yield pause * random.uniform(0.5, 1.5)
+        pause = max(_JOIN_PAUSE_SECONDS, min(2 * pause, _JOIN_PAUSE_SECONDS_PER_NODE * nodes))
 
 
 class NodeProcess:
@@ -44,6 +56,8 @@ class NodeProcess:
         self._config, self._node = config, config.node(name)
         self._registry = ProcessRegistry(config, self._node.host).create()
         self._serving = False
+        given = sum(node.cores for node in config.nodes.values() if node.address == self._node.address)
+        self._spare_cores = max(0, _native.usable_cores() - given)
         #: That of its latest stay among the members.
         self._context: Context | None = None
         self._probe = DiskProbe(config, self._node)
@@ -82,6 +96,7 @@ class NodeProcess:
         address = node.address, node.metrics_port
         web.serve(registry, node.name, address, page, [inventory.PATH], is_healthy=lambda: self._serving)
         keep_running("supervisor", self._watch_supervisor, self._stop)
+        pauses = join_pauses(len(config.nodes))
         try:
             while not self._stop.is_set():
                 try:
@@ -90,9 +105,10 @@ class NodeProcess:
                         self._stop.wait(0.25)
                     elif self._probe.has_verdict.wait(0.25):
                         self._stay()
+                        pauses = join_pauses(len(config.nodes))
                 except (UnavailableError, Rejected, OSError) as error:
                     log.warning("cannot join yet: %s", error)
-                    self._stop.wait(0.25)
+                    self._stop.wait(next(pauses))
         finally:
             self._stop.set()
             self._store.stop()
@@ -147,6 +163,7 @@ class NodeProcess:
             record |= {"cores": node.cores, "memory": node.memory, "config": str(config.path)}
             record |= {"rack": config.hosts[node.host].rack, "copyset": config.copyset(node.host)}
             record |= {"copies": config.settings.copies, "copy_racks": min(len(config.racks), 2)}
+            record |= {"spare_cores": self._spare_cores}
             # The lease shows that this is still the catalog to which the node has reported its orphans.
             joins = [Put(NODES + node.name, record, context.session.id), Delete(keys.unheard(node.name))]
             same_era = (

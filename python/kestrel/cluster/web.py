@@ -24,9 +24,9 @@ BODY_BYTES_MAX = 1 << 20
 REQUESTS_MAX = 64
 #: How many of those the readers may have at work on one page, which may take the whole catalog into memory.
 _READERS_AT_WORK_MAX = 2
-#: How many connections may be waiting to show a token. Each costs a thread.
+#: How many connections may be waiting to show a token. Each costs a thread. There is room for one more for each host.
 STRANGERS_MAX = 256
-#: How long a connection may be silent, and how long a request may wait for its turn.
+#: How long a connection may be silent, and how long a request may wait for its turn. A large cluster stretches it.
 TIMEOUT_SECONDS = 5
 #: How long a client usually waits for each step of a request.
 FETCH_SECONDS = 2
@@ -43,14 +43,14 @@ class _Strangers:
     connection of the address that has the most, so a flood from one machine displaces only itself.
     """
 
-    def __init__(self) -> None:
-        self._lock = threading.Lock()
+    def __init__(self, room: int) -> None:
+        self._lock, self._room = threading.Lock(), room
         #: The address of each, oldest first.
         self._addresses: dict[ssl.SSLSocket, str] = {}
 
     def add(self, connection: ssl.SSLSocket, address: str) -> None:
         with self._lock:
-            if len(self._addresses) >= STRANGERS_MAX:
+            if len(self._addresses) >= self._room:
                 ((busiest, _),) = Counter(self._addresses.values()).most_common(1)
                 oldest = next(each for each, source in self._addresses.items() if source == busiest)
                 del self._addresses[oldest]
@@ -68,6 +68,7 @@ class _Strangers:
 class _Handler(BaseHTTPRequestHandler):
     server: _Server
     disable_nagle_algorithm = True
+    wbufsize = -1  # A short reply then leaves in one packet.
 
     def do_GET(self) -> None:
         status, text = self._answer()
@@ -94,7 +95,7 @@ class _Handler(BaseHTTPRequestHandler):
             self.rfile.read(int(length))  # Closing with it unread could reset the connection, reply and all.
             return 401, "the token is missing or wrong"
         self.server.strangers.remove(self.connection)
-        if not turns.acquire(timeout=TIMEOUT_SECONDS):
+        if not turns.acquire(timeout=self.server.patience):
             return 503, "too many requests"
         try:
             body = self.rfile.read(int(length))
@@ -107,7 +108,7 @@ class _Handler(BaseHTTPRequestHandler):
             return 403, "this credential can only read: use the cluster's full secrets"
         if not (room := self.server.readers_room.get(self.path)):
             return self._route(body)
-        if not room.acquire(timeout=TIMEOUT_SECONDS):
+        if not room.acquire(timeout=self.server.patience):
             return 503, "too many requests"
         try:
             return self._route(body)
@@ -139,26 +140,26 @@ class _Server(socketserver.TCPServer):
         self,
         address: tuple[str, int],
         tls: ssl.SSLContext,
-        token: str,
-        read_token: str,
+        config: Config,
         routes: dict,
         shared: Collection[str],
         privileged: Collection[str],
     ) -> None:
         super().__init__(address, _Handler)
-        self.tls, self.routes, self.strangers = tls, routes, _Strangers()
+        self.tls, self.routes, self.strangers = tls, routes, _Strangers(STRANGERS_MAX + len(config.hosts))
+        self.patience = TIMEOUT_SECONDS * config.period_scale
         self.readers_turns = threading.Semaphore(REQUESTS_MAX)
         #: By the header that shows a token.
         self.turns = {
-            f"Bearer {read_token}".encode(): self.readers_turns,
-            f"Bearer {token}".encode(): threading.Semaphore(REQUESTS_MAX),
+            f"Bearer {config.secrets.read_token}".encode(): self.readers_turns,
+            f"Bearer {config.secrets.token}".encode(): threading.Semaphore(REQUESTS_MAX),
         }
         self.shared, self.privileged = shared, privileged
         self.shared_turns = {header: threading.Semaphore(REQUESTS_MAX) for header in self.turns}
         self.readers_room = {path: threading.Semaphore(_READERS_AT_WORK_MAX) for path in routes}
 
     def process_request(self, request, client_address) -> None:
-        request.settimeout(TIMEOUT_SECONDS)
+        request.settimeout(self.patience)
         with request, contextlib.suppress(OSError):  # The client has left already.
             connection = self.tls.wrap_socket(request, server_side=True, do_handshake_on_connect=False)
             self.strangers.add(connection, client_address[0])
@@ -192,9 +193,9 @@ def serve(
     """
     tls = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
     tls.load_cert_chain(*registry.certificate_files(name)[1:])
-    secrets = registry.config.secrets
+    tls.num_tickets = 0  # Kestrel's clients resume no session.
     try:
-        server = _Server(address, tls, secrets.token, secrets.read_token, routes, shared, privileged)
+        server = _Server(address, tls, registry.config, routes, shared, privileged)
     except OSError as error:
         remedy = f"free the port, or change it in {registry.config.path}"
         raise ConfigError(f"cannot listen on {address[0]}:{address[1]}: {error.strerror}; {remedy}") from None

@@ -34,6 +34,8 @@ class Member(NamedTuple):
     copy_racks: int = 1
     #: Once it has given notice, for how long it stays at most. For a job, a drained node's notice is infinite.
     notice_seconds: float = 0.0
+    #: The cores of its machine that no node has been given.
+    spare_cores: int = 0
 
     @property
     def location(self) -> tuple[str, str, str]:

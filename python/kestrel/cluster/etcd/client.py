@@ -457,7 +457,8 @@ class Mirror:
                 level = logging.WARNING if damage and not self.damage else logging.DEBUG
                 log.log(level, "cannot load %s: %s", self._prefix, error)
                 self.damage = damage
-                time.sleep(0.2)
+                # Every host follows some key, so in a large cluster all would greet a new etcd together.
+                time.sleep(0.2 + random.uniform(0, self._etcd.lease_seconds_min // 4))
                 continue
             self.damage = None
             self._publish({entry.key: entry for entry in loaded.reads[0]}, loaded.revision)

@@ -209,7 +209,7 @@ class EtcdSupervisor:
         elif self._me not in desired["hosts"]:
             self._disk.set_aside("is a former member's")
             self._failure = ""
-            self._stop.wait(1.5)
+            self._stop.wait(1.5 * self._config.period_scale)
         elif len(current) < len(desired["hosts"]) and not any(m.is_learner for m in current.values()):
             self._require_fit_to_join(current)
             others.call(others.client.add_learner, self._registry.host.etcd_peer_url)

@@ -49,7 +49,7 @@ class LivenessProbe:
 
     def watch(self) -> None:
         """Checks this node's worker and the next nodes of the ring, until the node leaves."""
-        while not self._context.stop.wait(PERIOD_SECONDS):
+        while not self._context.stop.wait(PERIOD_SECONDS * self._context.config.period_scale):
             self._check_worker()
             for node in self._ahead:
                 listening = _is_listening(node.address, node.port)

@@ -20,6 +20,7 @@ from kestrel.errors import UnavailableError
 log = logging.getLogger(__name__)
 
 #: A head that leaves every other host without a worker for this long is hung or cut off, and gives way.
+#: A large cluster adds its nodes' lease, since all its raylets must join first, and would again under the next head.
 NO_WORKERS_SECONDS = 45
 
 
@@ -100,7 +101,7 @@ class RayHost:
                 log.warning("this host no longer holds the key of Ray's head")
                 return
             ticks_without_workers = ticks_without_workers + 1 if self._lacks_workers(membership) else 0
-            if ticks_without_workers > 2 * NO_WORKERS_SECONDS:
+            if ticks_without_workers > 2 * (NO_WORKERS_SECONDS + self._etcd.lease_seconds_min):
                 log.warning("no other host has a worker: giving up the head of Ray")
                 return
 

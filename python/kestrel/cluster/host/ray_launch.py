@@ -11,6 +11,7 @@ import base64
 import importlib.metadata
 import importlib.util
 import json
+import math
 import os
 import re
 import shlex
@@ -47,14 +48,6 @@ SYSTEM_CONFIG = {
     # A raylet tries its own object store before that listens, and would then sleep for a second.
     "raylet_client_connect_timeout_milliseconds": 20,
     "raylet_client_num_connect_attempts": 3000,
-    # Leases in etcd find dead nodes. Ray's own verdict is final and costly, so it may be slow.
-    "health_check_initial_delay_ms": 10_000,
-    "health_check_period_ms": 2000,
-    "health_check_timeout_ms": 3000,
-    "health_check_failure_threshold": 5,
-    "raylet_liveness_self_check_interval_ms": 3000,
-    "grpc_client_keepalive_time_ms": 5000,
-    "grpc_client_keepalive_timeout_ms": 10_000,
     "max_direct_call_object_size": 8 << 20,
     "task_rpc_inlined_bytes_limit": 32 << 20,
     "automatic_object_spilling_enabled": False,
@@ -69,7 +62,6 @@ SYSTEM_CONFIG = {
     "debug_dump_period_milliseconds": 0,
     "raylet_report_resources_period_milliseconds": 1000,
     "raylet_check_gc_period_milliseconds": 5000,
-    "gcs_pull_resource_loads_period_milliseconds": 30_000,
     "ray_syncer_message_refresh_interval_ms": 600_000,
     "object_manager_timer_freq_ms": 2000,
     "local_fs_monitor_interval_ms": 10_000,
@@ -80,6 +72,35 @@ SYSTEM_CONFIG = {
     "gcs_server_rpc_client_thread_num": 2,
     "worker_num_grpc_internal_threads": 1,
 }
+
+
+def sized_config(config: Config) -> dict[str, int]:
+    """The settings that grow with the cluster, so that a head on one core can keep up with every raylet."""
+    scale = config.period_scale
+    times = {
+        # Leases in etcd find dead nodes. Ray's own verdict is final and costly, so it may be slow.
+        "health_check_initial_delay_ms": 10_000,
+        "health_check_period_ms": 2000,
+        "health_check_timeout_ms": 3000,
+        "raylet_liveness_self_check_interval_ms": 3000,
+        "grpc_client_keepalive_time_ms": 5000,
+        "grpc_client_keepalive_timeout_ms": 10_000,
+        "gcs_pull_resource_loads_period_milliseconds": 30_000,
+    }
+    # Until a dead raylet has failed this many checks, its successor on the host may be given no worker.
+    counts = {"health_check_failure_threshold": max(2, math.ceil(5 / scale))}
+    if scale > 1:
+        times |= {
+            "grpc_keepalive_time_ms": 10_000,
+            "grpc_keepalive_timeout_ms": 20_000,
+            # gRPC also takes this as the time for a handshake, and begins another when it is up.
+            "gcs_grpc_min_reconnect_backoff_ms": 5000,
+            "gcs_rpc_server_connect_timeout_s": 10,
+            # Otherwise each change of one raylet's resources is a message to every other.
+            "gcs_resource_broadcast_max_batch_delay_ms": 500,
+        }
+        counts["gcs_resource_broadcast_max_batch_size"] = 2 * len(config.hosts)
+    return counts | {name: round(time * scale) for name, time in times.items()}
 
 
 def environment(registry: ProcessRegistry) -> dict[str, str]:
@@ -101,7 +122,11 @@ def environment(registry: ProcessRegistry) -> dict[str, str]:
         names = ("RAY_TLS_CA_CERT", "RAY_TLS_SERVER_CERT", "RAY_TLS_SERVER_KEY")
         common |= {"RAY_USE_TLS": "1", **dict(zip(names, registry.certificate_files("ray"), strict=True))}
     threads = {f"RAY_{name}": str(value) for name, value in SYSTEM_CONFIG.items() if "thread" in name}
-    return common | threads | {"RAY_num_grpc_internal_threads": "1"}
+    # A process needs some of these to reach the head, which hands it the rest.
+    sized = {
+        f"RAY_{name}": str(value) for name, value in sized_config(registry.config).items() if "gcs_" in name
+    }
+    return common | threads | sized | {"RAY_num_grpc_internal_threads": "1"}
 
 
 def host_resource(host: str) -> str:
@@ -143,7 +168,9 @@ def start_head(registry: ProcessRegistry, epoch: int, env: dict[str, str]) -> Pr
     commit = re.search(r'commit = "(\w+)"', (_package() / "_version.py").read_text())[1]
     options = {
         "log_dir": session / "logs",
-        "config_list": base64.b64encode(json.dumps(SYSTEM_CONFIG).encode()).decode(),
+        "config_list": base64.b64encode(
+            json.dumps(SYSTEM_CONFIG | sized_config(registry.config)).encode()
+        ).decode(),
         "gcs_server_port": registry.host.head_port,
         "node-ip-address": registry.host.ip,
         "session-name": session.name,

@@ -125,7 +125,7 @@ class HostSupervisor:
             raise ConfigError(f"some hosts of {self._config.path} are on loopback and some are not: {remedy}")
         fence = Fence.of_host(self._config, registry.host.name)
         ray = RayHost(registry, connect(self._config, fence=fence).across_restores(), stop)
-        routes = {}
+        routes, scale = {}, self._config.period_scale
         if registry.host in self._config.control_hosts:
             catalog = connect(self._config, patience=3, fence=fence).across_restores()
             routes[gateway.PATH] = lambda body: gateway.answer(catalog, body)
@@ -142,12 +142,12 @@ class HostSupervisor:
             if member and write_offs.are_kept(self._config):
                 roll_call = RollCall(self._config, registry.host.name, member.fence)
                 routes[write_offs.PATH] = roll_call.answer
-                keep_running("roll call", roll_call.step, stop, pause=0.5)
+                keep_running("roll call", roll_call.step, stop, pause=0.5 * scale)
             address = registry.host.ip, registry.host.port
             web.serve(registry, "supervisor", address, routes, privileged=[vouching.PATH])
             if member:
                 keep_running("etcd", member.step, stop)
-                keep_running("etcd watch", member.watch, stop, pause=2)
+                keep_running("etcd watch", member.watch, stop, pause=2 * scale)
                 keep_running("etcd check", corruption.CorruptionCheck(registry).step, stop, pause=2)
             keep_running("head", ray.lead, stop)
         if not settings.ray_address:

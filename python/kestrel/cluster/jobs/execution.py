@@ -20,7 +20,7 @@ from kestrel.cluster.catalog.records import Job
 from kestrel.cluster.context import Context
 from kestrel.cluster.errors import Garbled
 from kestrel.cluster.etcd import Clause, Entry, Get, Leadership, Modified, Put, request_bytes_max
-from kestrel.cluster.jobs import disk_room, question, remake, resumption, sizing
+from kestrel.cluster.jobs import disk_room, question, remake, resumption, sizing, staffing
 from kestrel.cluster.jobs.client import queue_writes
 from kestrel.cluster.jobs.commit import commit_writes, have_vanished, wait_at_the_gate
 from kestrel.cluster.jobs.early_check import EarlyCheck
@@ -46,8 +46,6 @@ log = logging.getLogger(__name__)
 
 #: As many as the failures that the schedule allows one task.
 _BARREN_TURNS_MAX = 16
-#: In a cluster this large, coordinating is work enough for a node.
-_NODES_FOR_A_WHOLE_CORE = 200
 #: How often a job that stands still asks whether repair has moved its shards.
 _RELOCATE_SECONDS = 2.0
 #: After a restart of the whole cluster, how long to wait for the nodes that hold the work so far.
@@ -71,6 +69,8 @@ class Execution:
         is_resumed = not is_takeover and job.spec is not None
         if is_takeover and not self._etcd.txn(self._guards(job)).succeeded:
             return  # Old news: most often this very coordinator has just ended it.
+        if not is_takeover:
+            staffing.wait_for_workers(self._detector, self._context.config.period_scale, lambda: is_over(job))
         _check_options(job.options)
         job, snapshot = question.borne_out(self._etcd, job, self._snapshot(job.dataset, job.id))
         _check_question(job, snapshot)
@@ -207,9 +207,9 @@ class Execution:
         return [self._leadership.guard, job.is_unchanged]
 
     def _excluded(self) -> Excluded:
-        is_large = len(self._context.config.nodes) >= _NODES_FOR_A_WHOLE_CORE
+        spared = staffing.spared(self._context, self._detector.live_nodes().values())
         draining = catalog.draining(self._etcd)
-        return Excluded(tasks=draining | ({self._context.node.name} if is_large else set()), files=draining)
+        return Excluded(tasks=draining | spared, files=draining)
 
     def _spec(self, snapshot: Snapshot, options: dict, excluded: Excluded) -> dict:
         """Raises `JobFailedError` if a worker is too small to plan the job."""

@@ -11,7 +11,7 @@ from kestrel.cluster.config import Config
 from kestrel.cluster.errors import Rejected
 from kestrel.cluster.etcd.client import Clause, Delete, Entry, Etcd, Get, Put
 from kestrel.cluster.etcd.cold_start import Report
-from kestrel.cluster.etcd.connection import connect
+from kestrel.cluster.etcd.connection import connect, lease_for_size
 from kestrel.cluster.etcd.disk import ask_hosts
 from kestrel.cluster.restore import exclusion
 from kestrel.core.files import sync, write_durably
@@ -187,6 +187,6 @@ def wait_until_noted(config: Config, host: str, is_drained: Callable[[], bool]) 
 
 def _wait(config: Config, is_done: Callable[[], bool]) -> None:
     """Only availability depends on it, so it gives up in silence."""
-    deadline = time.monotonic() + config.settings.lease_seconds + _NOTING_SECONDS
+    deadline = time.monotonic() + max(config.settings.lease_seconds, lease_for_size(config)) + _NOTING_SECONDS
     while are_kept(config) and not is_done() and time.monotonic() < deadline:
         time.sleep(0.2)

@@ -1,0 +1,55 @@
+"""Which nodes a job begins with: it waits for workers that are joining, and spares the nodes that run the cluster."""
+
+from __future__ import annotations
+
+import time
+from collections.abc import Callable, Collection
+
+from kestrel.cluster.context import Context
+from kestrel.cluster.etcd import Get
+from kestrel.cluster.etcd.members import DESIRED_MEMBERS
+from kestrel.cluster.membership import HEAD_KEY
+from kestrel.runtime.failure_detector import FailureDetector, LiveNode
+
+#: In a cluster this large, the coordinator, a member of etcd or Ray's head is work enough for a core.
+NODES_FOR_A_WHOLE_CORE = 200
+#: A job that waits for workers begins once none has joined for the first of these times, and after the second in any case.
+#: A large cluster stretches both.
+_LULL_SECONDS, _WAIT_SECONDS_MAX = 5, 50
+#: Once this share of the nodes has a worker, the last few get only a small cluster's lull.
+_NEARLY_ALL = 0.9
+
+
+def wait_for_workers(detector: FailureDetector, period_scale: float, is_over: Callable[[], bool]) -> None:
+    """Returns at once unless most live nodes lack a worker. The first few would otherwise fetch everyone's shards."""
+
+    def count() -> tuple[int, int]:
+        nodes = detector.live_nodes().values()
+        return sum(live.actor is not None for live in nodes), len(nodes)
+
+    most, nodes = count()
+    if 2 * most >= nodes:
+        return
+    began = last_join = time.monotonic()
+    while not is_over() and (now := time.monotonic()) - began < _WAIT_SECONDS_MAX * period_scale:
+        workers, nodes = count()
+        if workers > most:
+            most, last_join = workers, now
+        lull = _LULL_SECONDS * (1 if workers >= _NEARLY_ALL * nodes else period_scale)
+        if workers == nodes or now - last_join > lull:
+            return
+        time.sleep(0.02 * period_scale)
+
+
+def spared(context: Context, nodes: Collection[LiveNode]) -> set[str]:
+    """The nodes that get no tasks, since a region that shared its core with the cluster's own work would end last."""
+    if len(context.config.nodes) < NODES_FOR_A_WHOLE_CORE:
+        return set()
+    desired, head = context.etcd.txn(then=[Get(DESIRED_MEMBERS), Get(HEAD_KEY)], fast=True).reads
+    hosts = {host for entry in desired for host in entry.value["hosts"]}
+    if not context.config.settings.ray_address:
+        hosts |= {entry.value["host"] for entry in head}
+    by_host = {
+        member.host: member.name for member, _ in nodes if member.host in hosts and not member.spare_cores
+    }
+    return set((by_host | {context.node.host: context.node.name}).values())
