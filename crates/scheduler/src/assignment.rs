@@ -15,6 +15,11 @@ use crate::policy::{
 use crate::protocol::{Assignment, AttemptId, NodeId, Shard, Source};
 use crate::scouts::leads;
 
+/// A node is spared a result's second copy if it has taken this many times as long over its own points as another that
+/// would do as well, and so many seconds more. Fitted to four recorded jobs (`journal/owner-stages.md`); the seconds are chosen.
+const SPARED_MIRROR_FACTOR: f64 = 1.4;
+const SPARED_MIRROR_SECONDS_MIN: f64 = 3.0;
+
 /// All that the worker needs to know for an attempt that starts now.
 pub fn assign(
     job: &Job,
@@ -117,10 +122,23 @@ fn mirrors(job: &Job, node: NodeId, stage: Stage) -> Vec<NodeId> {
     let turned = by_rank.into_values().flat_map(|mut equals| {
         let first = (seat + (turn * equals.len() as f64) as usize) % equals.len();
         equals.rotate_left(first);
+        if stage == Stage::Finish {
+            spare_the_busy(job, &mut equals);
+        }
         equals
     });
     let mut hosts = BTreeSet::new();
     turned.filter(|other| hosts.insert(job.nodes[*other].host)).take(MIRRORS).collect()
+}
+
+/// Puts the least busy of the first few `mirrors` first, if the first is much busier. Taking a result costs a node about a
+/// quarter of its `finish`, and all wait for the last node to end that.
+fn spare_the_busy(job: &Job, mirrors: &mut [NodeId]) {
+    let seconds = |at: usize| job.nodes[mirrors[at]].owning_seconds;
+    let least = (0..mirrors.len().min(MIRRORS)).min_by_key(|&at| seconds(at).to_bits()).unwrap_or(0);
+    if seconds(0) > (SPARED_MIRROR_FACTOR * seconds(least)).max(seconds(least) + SPARED_MIRROR_SECONDS_MIN) {
+        mirrors.swap(0, least);
+    }
 }
 
 /// How large a scratch file of this task may be and still get a spare copy. Each file that survives its

@@ -63,6 +63,8 @@ pub struct Node {
     pub crashed: Penalty,
     /// It gets only the tasks whose state it holds.
     pub slow: Penalty,
+    /// Its time in `index`, `shrink` and `merge`. Like that of `finish`, it follows the node's speed and its number of points.
+    pub owning_seconds: f64,
     /// The free space on its disk, as its latest receipt told it.
     pub disk_free_bytes: Option<u64>,
     /// Several hosts cannot reach it, though the coordinator can.

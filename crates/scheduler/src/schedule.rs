@@ -765,6 +765,9 @@ impl Schedule {
                 job.times.learn(timing);
             }
         }
+        if matches!(attempt.need.task.stage, Stage::Index | Stage::Shrink | Stage::Merge) {
+            job.nodes[attempt.node].owning_seconds += attempt.service(job.now);
+        }
         job.attempts.note_success_on(attempt.node, job.now);
         job.nodes.note_success(attempt.node);
         job.idle_seconds = 0.0;

@@ -46,6 +46,19 @@ fn a_late_region_is_helped_without_a_copy_of_its_index_or_a_second_read_of_its_s
 }
 
 #[test]
+fn the_node_that_will_finish_last_takes_no_second_copy_of_a_result() {
+    let mut model = uneven(None);
+    model.surprises.insert(7, 30.0);
+    let mut world = World::lifelike(&model, 1, 0);
+    let report = world.run(&[]).unwrap();
+    let busiest = &done(&report, Stage::Finish).find(|span| span.task.index == 7).unwrap().node;
+    let receipts = world.machines.all.iter().flat_map(|machine| &machine.receipts);
+    let results = receipts.flat_map(|receipt| &receipt.written).filter(|file| file.kind == Kind::FinishRows);
+    let mirrors = BTreeSet::from_iter(results.map(|file| file.mirror.as_ref().unwrap()));
+    assert!(mirrors.len() >= 8 && !mirrors.contains(busiest), "{busiest} and {mirrors:?}");
+}
+
+#[test]
 fn a_fault_at_any_step_of_helping_costs_only_time() {
     let model = uneven(None);
     let first = loss_at(&run(&model, &[]), Stage::Answer, 2);
