@@ -56,7 +56,9 @@ impl Placement {
         // Recovery first; then stages in order, but those that no task waits for last.
         let stages = job.graph.stages().iter().map(|spec| spec.stage);
         let leaves: Vec<Stage> = stages.filter(|stage| job.graph.is_leaf(*stage)).collect();
-        let rank = |need: &Need| (leaves.contains(&need.task.stage), !need.is_redo, need.task.stage);
+        let rank = |need: &Need| {
+            (leaves.contains(&need.task.stage), !frees_others(job, need), !need.is_redo, need.task.stage)
+        };
         waiting.sort_by_key(|need| rank(need));
         for tasks in waiting.chunk_by_mut(|a, b| rank(a) == rank(b)) {
             if step.has_team(tasks[0]) {
@@ -122,6 +124,12 @@ fn leaving_bytes(job: &Job, need: &Need) -> f64 {
     let later = need.region.into_iter().flat_map(|region| needs_of(job, region));
     let tasks = later.filter(|other| other.task.stage > need.task.stage).chain([need]);
     tasks.flat_map(|need| state_inputs(job, [need])).map(|id| job.expected_bytes(id)).sum()
+}
+
+/// Whether the task goes before its region's redos. A rebuilt region's `refine` needs none of its `match`, and every
+/// other region's `measure` waits for it. Those then run while the rest is rebuilt.
+fn frees_others(job: &Job, need: &Need) -> bool {
+    need.task.stage == Stage::Refine && has_scouts(job)
 }
 
 /// What one node is running.
@@ -223,7 +231,7 @@ impl Step<'_> {
     /// A redo holds up the whole job, so only another redo may share its core.
     fn takes(&self, need: &Need, node: NodeId) -> bool {
         self.attempts(node) < SLOTS
-            && (need.is_redo || self.slots[node as usize].redos == 0)
+            && (need.is_redo || frees_others(self.job, need) || self.slots[node as usize].redos == 0)
             && self.fits(need, node)
     }
 

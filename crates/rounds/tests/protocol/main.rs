@@ -78,7 +78,11 @@ fn a_redone_task_writes_the_same_bytes_on_any_number_of_threads() {
 fn redo_every_task(job: &Job) {
     let one_thread = rayon::ThreadPoolBuilder::new().num_threads(1).build().unwrap();
     let stored = [Kind::HomeRows, Kind::Settled, Kind::Survivors, Kind::FinishRows];
-    for (&task, unwanted) in job.outcomes.keys().flat_map(|task| [(task, &[][..]), (task, &stored[..])]) {
+    let redos = job.outcomes.keys().flat_map(|task| [(task, &[][..]), (task, &stored[..])]);
+    let sketches = job.outcomes.keys().filter(|task| task.stage == Stage::Sketch);
+    let halves =
+        sketches.flat_map(|task| [(task, &[Kind::Support, Kind::Sent][..]), (task, &[Kind::Support])]);
+    for (&task, unwanted) in redos.chain(halves) {
         let outputs = one_thread.install(|| job.attempt(task, unwanted).1);
         for &kind in job.graph.spec(task.stage).outputs.iter().filter(|kind| !unwanted.contains(kind)) {
             let file = FileId { kind, index: task.index };

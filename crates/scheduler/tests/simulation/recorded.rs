@@ -2,12 +2,12 @@
 
 use std::path::Path;
 
-use kestrel_scheduler::metrics::Report;
+use kestrel_scheduler::metrics::{Ending, Report};
 use kestrel_task::Stage;
 
 use crate::model::Model;
 use crate::record::{Record, Scaling, read_report};
-use crate::replay::{Scenario, Summary, recorded_losses};
+use crate::replay::{Loss, Scenario, Summary, recorded_losses};
 
 fn full_load() -> Report {
     let path = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../journal/runs/1200m-400-machines.json.xz");
@@ -15,23 +15,35 @@ fn full_load() -> Report {
 }
 
 /// The job with the first of its eight losses, which came as `match` ended.
-fn replay(report: &Report, scaling: Scaling) -> Summary {
+fn replay(report: &Report, scaling: Scaling) -> Report {
     let (model, losses) = (Model::recorded(Record::new(report, scaling).unwrap()), recorded_losses(report));
     assert_eq!(losses.len(), 8);
-    Summary::of(&Scenario::of(losses[..1].to_vec()).run(&model).ending.unwrap())
+    Scenario::of(losses[..1].to_vec()).run(&model).ending.unwrap()
 }
 
-/// `measure` cannot begin until the lost region has been rebuilt.
-fn seconds_of_loss(summary: &Summary) -> f64 {
-    summary.stages[&Stage::Measure].start - summary.stages[&Stage::Match].end
+/// When the last success in a stage ended, redos included.
+fn last_end(report: &Report, stage: Stage) -> f64 {
+    let done = report.timeline.iter().filter(|span| span.task.stage == stage && span.ending == Ending::Done);
+    let measured = Summary::of(report).stages[&Stage::Measure].end;
+    // The recorded job's later losses are left out.
+    done.map(|span| span.end).filter(|end| *end <= measured).fold(0.0, f64::max)
+}
+
+/// The lost region has been rebuilt once its own `measure` can begin.
+fn seconds_of_loss(report: &Report) -> f64 {
+    last_end(report, Stage::Match).max(last_end(report, Stage::Refine))
+        - Summary::of(report).stages[&Stage::Match].end
 }
 
 /// The recorded bytes leave no room for helpers, except in a recovery. The real job rebuilt its region on one machine.
 #[test]
 fn the_recorded_full_load_ends_match_as_it_really_did_and_rebuilds_a_region_in_two_fifths_of_the_time() {
     let report = full_load();
-    let figures = |job: Summary| [job.stages[&Stage::Match].end, job.even_seconds, seconds_of_loss(&job)];
-    let [real, simulated] = [Summary::of(&report), replay(&report, Scaling::NONE)].map(figures);
+    let figures = |report: &Report| {
+        let job = Summary::of(report);
+        [job.stages[&Stage::Match].end, job.even_seconds, seconds_of_loss(report)]
+    };
+    let [real, simulated] = [&report, &replay(&report, Scaling::NONE)].map(figures);
     assert_eq!(real.map(f64::round), [1139.0, 584.0, 507.0]);
     let [match_end, even, loss] = std::array::from_fn(|at| simulated[at] / real[at]);
     let is_near = |ratio: f64| (ratio - 1.0).abs() <= 0.15;
@@ -42,9 +54,23 @@ fn the_recorded_full_load_ends_match_as_it_really_did_and_rebuilds_a_region_in_t
 }
 
 #[test]
+fn neither_the_scouts_of_a_lost_region_nor_its_neighbours_wait_for_what_they_do_not_read() {
+    let scaling = Scaling { machines: Some(40), bytes: 0.5, has_true_forecast: true, ..Scaling::NONE };
+    let model = Model::recorded(Record::new(&full_load(), scaling).unwrap());
+    let loss = Loss { after: Some(Stage::Refine), seconds: 0.0, region: Some(7) };
+    let report = Scenario::of(vec![loss]).run(&model).ending.unwrap();
+    let (sketched, matched) = (last_end(&report, Stage::Sketch), last_end(&report, Stage::Match));
+    let begun_before = |stage, end| {
+        report.timeline.iter().filter(|span| span.task.stage == stage && span.start < end).count()
+    };
+    assert!(begun_before(Stage::ScoutRematch, sketched) > 0);
+    assert!(begun_before(Stage::Measure, matched) >= model.regions as usize - 2);
+}
+
+#[test]
 fn with_room_for_scouts_its_machines_end_match_together_under_the_limit() {
     let job = replay(&full_load(), Scaling { bytes: 0.8, has_true_forecast: true, ..Scaling::NONE });
     // Even work would end it at 711 s.
-    let match_end = job.stages[&Stage::Match].end;
+    let match_end = Summary::of(&job).stages[&Stage::Match].end;
     assert!(match_end < 1.2 * 711.0 && job.replication < 2.0, "{match_end} s, at {}", job.replication);
 }
