@@ -414,6 +414,7 @@ and [cost-of-the-fixes](cost-of-the-fixes.md) times them all together.
 - [One stuck disk stopped Ray's head, and so failed a job](bug-stuck-disk-stopped-the-head.md)
 - [A host with a stuck disk won Ray's head, and never started it](bug-stuck-host-won-the-head.md)
 - [Hundreds of machines overloaded etcd](bug-ingest-overloaded-etcd.md)
+- [Control hosts of one core, among 400](one-core-control-hosts.md)
 - [One stuck disk under etcd stopped the whole cluster](bug-stuck-etcd-disk.md)
 - [An etcd that could not start was taken for a bad disk](bug-etcd-taken-for-a-bad-disk.md)
 - [A cluster founded on etcd 3.5.16 did not start on 3.6](bug-etcd-3-5-learners.md)

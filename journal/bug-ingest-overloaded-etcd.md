@@ -39,4 +39,4 @@ A heartbeat key in place of checks would still send each client a packet.
 **Still open.** The final design has not run on separate machines. The census costs each of the first five hosts two TLS handshakes in Python for each ingest, and that is now the bottleneck.
 A real client then asks half the nodes, which the stand-ins cannot answer, so we do not know whether real ingests would fail there.
 Ingests whose rows have keys or no ids each compare that no other batch was added meanwhile, so hundreds at once repeat their last step many times (`--keys`; not measured).
-Before etcd has a second voter, every waiting node asks it four times a second, so found a large cluster on its first five hosts before starting the rest.
+Before etcd had a second voter, every waiting node asked it four times a second. [A later entry](one-core-control-hosts.md) takes up that and the census.
