@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import contextlib
 import os
 import secrets
 import shutil
@@ -12,12 +13,14 @@ from typing import NamedTuple
 
 import pyarrow as pa
 import ray
+from ray.actor import ActorHandle
+from ray.exceptions import RayActorError
 
 from kestrel import _native
 from kestrel.core.background import keep_running
 from kestrel.core.result_format import ENGINE_ID_TYPE
 from kestrel.core.system import ThreadTime, allow_many_connections, thread_times
-from kestrel.errors import InputError
+from kestrel.errors import InputError, UnavailableError
 from kestrel.io.kept import attached
 from kestrel.io.lake import aws, integrity, store
 from kestrel.io.lake.manifest import Output
@@ -67,6 +70,7 @@ class WorkerConfig(NamedTuple):
     peers: list[str]
     #: The driver's S3 server, if the job uses one that is not Amazon's.
     endpoint: aws.Endpoint | None
+    keeper: ActorHandle
 
 
 class ScratchFile(NamedTuple):
@@ -86,14 +90,20 @@ class Stored(NamedTuple):
 
 @ray.remote(
     max_concurrency=CALLS_MAX,
-    concurrency_groups={"control": 1, "uploads": UPLOADS_MAX, "life": 1},
+    concurrency_groups={"control": 1, "uploads": UPLOADS_MAX, "life": 1, "start": 1},
     enable_task_events=False,
 )
 class JobWorker(TaskRunner):
-    """Belongs to the driver, so Ray ends it when the driver ends."""
+    """Belongs to the job's keeper, so Ray ends it when that ends."""
 
+    _place: dict | None = None
+
+    @ray.method(concurrency_group="start")
     def start(self, name: str, config: WorkerConfig) -> dict:
-        """Checks that it can read the input and write the output, and then serves. Returns where it is."""
+        """Checks that it can read the input and write the output, and then serves. Returns where it is.
+
+        Each driver of the job calls it, and the uploads of earlier ones then stop.
+        """
         if config.version != _native.__version__:
             raise InputError(
                 f"it has Kestrel {_native.__version__}, and the driver {config.version}; install one version"
@@ -102,6 +112,11 @@ class JobWorker(TaskRunner):
             # A variable in the driver's shell does not reach Ray's nodes, which would then ask Amazon for the bucket.
             aws.default_to(config.endpoint)
         _check_access(name, config)
+        self._output = config.output
+        self._place = self._place or self._serve(name, config)
+        return self._place
+
+    def _serve(self, name: str, config: WorkerConfig) -> dict:
         credential, address = config.credential, ray.util.get_node_ip_address()
         claimed = scratch.claim(Path(config.scratch or tempfile.gettempdir()), credential.job, name)
         root = claimed.path
@@ -127,7 +142,7 @@ class JobWorker(TaskRunner):
             node=name,
             client=self._client,
             threads=config.threads,
-            load_shard=config.input.load,
+            load_shard=self._load_shard,
         )
         keep_running("trim", lambda: self._trim(config.memory), threading.Event(), pause=TRIM_SECONDS)
         return {
@@ -137,6 +152,14 @@ class JobWorker(TaskRunner):
             "dir": str(claimed.name / name),
             "disk_free_bytes": shutil.disk_usage(root).free,
         }
+
+    def _load_shard(self, shard: int) -> _native.Blob:
+        """The keeper hears of the digest first, since what is made of these rows may outlive this worker and its driver."""
+        data = self._config.input.load(shard)
+        if (digest := self._config.input.digests.get(shard)) is not None:
+            with contextlib.suppress(RayActorError):  # Then no other driver will come.
+                ray.get(self._config.keeper.note_loaded.remote(shard, digest))
+        return data
 
     @ray.method(concurrency_group="life")
     def live(self) -> None:
@@ -173,7 +196,9 @@ class JobWorker(TaskRunner):
         if kept:
             data = attached(data, pa.ipc.open_stream(kept).read_all())
         _native.failpoint("upload.before")
-        store.put(f"{self._config.output.url}/{name}", data)
+        if not name.startswith(self._output.file_name("")):
+            raise UnavailableError(f"{name} is no longer wanted, since the job has another driver")
+        store.put(f"{self._output.url}/{name}", data)
         return Stored(len(data), integrity.checksum(data))
 
     def _fetch(self, file: ScratchFile) -> bytes:

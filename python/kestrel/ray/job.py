@@ -7,6 +7,7 @@ import dataclasses
 import hashlib
 import json
 import os
+import secrets
 import time
 from collections.abc import Callable, Sequence
 from concurrent import futures
@@ -21,6 +22,7 @@ from kestrel.io.shards import JobInput, PinnedInput
 from kestrel.io.source import Reading, remark_on_numbering
 from kestrel.ray.actor import Credential, Stored, WorkerConfig
 from kestrel.ray.head import Head, connected
+from kestrel.ray.keeper import Keeper
 from kestrel.ray.pool import Pool, Resources, Shape, worker_name
 from kestrel.ray.stalls import Stalls
 from kestrel.ray.uploads import join_kept, upload_results
@@ -35,8 +37,9 @@ from kestrel.runtime.driver import (
 )
 from kestrel.runtime.failure_detector import FailureDetector
 
-#: The folder of the job's files in each worker's scratch.
-_FOLDER = "job"
+#: A job is planned again once it has this many times the workers that it was planned for, unless its replication
+#: has passed the second figure, which would be spent for nothing. Later workers only help under the plan that there is.
+_GROWTH_MIN, _REPLICATION_WASTED_MAX = 2, 0.15
 _PROGRESS_SECONDS = 0.2
 #: How often a schedule may be taken up again because results were lost on their way to the store.
 _TURNS_MAX = 16
@@ -89,10 +92,26 @@ def run_job(
 
     def search(is_needless: Callable[[], bool], uploads: bool = True) -> tuple[dict, dict] | None:
         """See `_Run.compute`. Raises `InputError` if the input has changed by the end."""
-        with connected(address, resources.wait_seconds) as head:
-            shape = resources.shape(sum(each.rows for each in source.inputs))
-            observe({"note": f"asking Ray for {shape}"})
-            run = _Run(source, kept, output, head, shape, resources, observe, started, uploads)
+        nonlocal started
+        # Scratch serves only the very same job: the same rows, options and workers, under the same tasks.
+        times = [each.contents.times for each in source.inputs]
+        sameness = [job_key, times, repr(options), repr(dataclasses.replace(resources, wait_seconds=0))]
+        keys = _digest([output.url]), _digest([*sameness, _native.__version__, _native.TASK_FORMAT])
+        with (
+            connected(address, resources.wait_seconds) as head,
+            contextlib.closing(
+                Keeper(head, *keys, resources.wait_seconds, time.monotonic() - started)
+            ) as keeper,
+        ):
+            if "shape" in keeper.estate.notes:
+                shape = Shape(*keeper.estate.notes["shape"])
+                observe({"note": f"resuming the job on its {shape}"})
+            else:
+                shape = resources.shape(sum(each.rows for each in source.inputs))
+                observe({"note": f"asking Ray for {shape}"})
+                keeper.remember(shape=tuple(shape))
+            started = time.monotonic() - keeper.estate.seconds
+            run = _Run(source, kept, output, head, keeper, shape, resources, observe, started, uploads)
             try:
                 finished = run.compute(options, is_needless)
             except BaseException:
@@ -163,6 +182,19 @@ def _digest(value: list) -> str:
     return hashlib.sha256(json.dumps(value).encode()).hexdigest()[:32]
 
 
+def _is_early(progress: dict, shards: int) -> bool:
+    """Whether little would be lost by starting again. A shard that is being routed counts as moved."""
+    routed = progress["history"]["attempts"].get("route", 0) / shards
+    return max(routed, progress["replication"]) <= _REPLICATION_WASTED_MAX
+
+
+def _await_actors(detector: FailureDetector, head: Head) -> None:
+    """A new detector finds the actors a moment after their stores. Without them, running attempts would be begun again."""
+    while not all(node.actor for node in detector.live_nodes().values()):
+        head.require()
+        time.sleep(0.01)
+
+
 class _Driver(Driver):
     """Adds to `loaded` each shard and digest that comes with a receipt."""
 
@@ -185,10 +217,11 @@ class _Run:
     kept: KeptColumns | None
     output: Output
     head: Head
+    keeper: Keeper
     shape: Shape
     resources: Resources
     observe: Callable[[dict], None]
-    #: When the job began, by the monotonic clock.
+    #: When the job's first driver began, by the monotonic clock.
     started: float
     #: Whether the result goes to the store. If not, only its report is wanted.
     uploads: bool
@@ -197,24 +230,34 @@ class _Run:
 
     def compute(self, options: JobOptions, is_needless: Callable[[], bool]) -> tuple[dict, dict] | None:
         """The report and each file that is in the store, or None if another run committed first."""
-        shape, credential = self.shape, Credential.new(self.output.run)
+        shape, notes = self.shape, self.keeper.estate.notes
+        credential = Credential(*notes.get("credential") or Credential.new(self.output.run))
+        self.keeper.remember(credential=tuple(credential))
+        self.loaded |= self.keeper.estate.loaded
         self.source.cut(shape.workers)
         # Twice as many names cover the replacements too. A store that lacks a name merely does not relay for it.
-        peers = [worker_name(number) for number in range(2 * shape.workers)]
+        peers = [worker_name(number) for number in range(2 * (shape.workers + shape.extra))]
         sizes = shape.threads, shape.memory
         urls = [self.output.url, *(file.object.url for each in self.source.inputs for file in each.files)]
         places = self.resources.scratch, peers, aws.endpoint() if any(map(aws.is_s3, urls)) else None
-        config = WorkerConfig(_native.__version__, credential, self.source, self.output, *sizes, *places)
-        with contextlib.closing(Pool(config, shape, self.head)) as pool:
+        config = WorkerConfig(
+            _native.__version__, credential, self.source, self.output, *sizes, *places, self.keeper.actor
+        )
+        with contextlib.closing(Pool(config, shape, self.head, self.keeper)) as pool:
             pool.wait_for_workers(self.resources, is_needless)
             if is_needless():
                 return None
-            setup = self._setup(options, pool)
+            setup = notes.get("setup") or self._setup(options, pool)
+            setup["history"] = notes.get("history", {})
             detector = FailureDetector(credential.client(), pool.watch, lambda _: pool)
             with contextlib.closing(detector):
-                return self._take_turns(pool, detector, credential.client(), setup)
+                finished = self._take_turns(pool, detector, credential.client(), setup, options)
+            # An attempt that an earlier driver began may have loaded its shard since, on a worker that is now lost.
+            self.loaded |= self.keeper.loaded()
+            return finished
 
-    def _setup(self, options: JobOptions, pool: Pool) -> dict:
+    def _setup(self, options: JobOptions, pool: Pool, spent: dict | None = None) -> dict:
+        """For a start in a new folder, after others in which these bytes of each kind were replicated."""
         source, row_bytes = self.source, 8 + 4 * self.source.points.dim
         spec = dataclasses.asdict(options) | {
             **source.spec(),
@@ -223,6 +266,7 @@ class _Run:
             "worker_threads": self.shape.threads,
             "worker_memory_bytes": memory_for_tasks(self.shape.memory),
             "worker_disk_bytes": pool.disk_bytes() or None,
+            "earlier_bytes": sum((spent or {}).values()),
         }
         require_memory_to_plan(spec, self.shape.memory)
         shards = [
@@ -230,7 +274,8 @@ class _Run:
             for index, rows in enumerate(source.shard_rows)
         ]
         return {
-            "folder": _FOLDER,
+            "folder": f"job-{secrets.token_hex(8)}",
+            "earlier_runs": spent or {},
             "spec": spec,
             "shards": shards,
             "stall_seconds": self.resources.wait_seconds,
@@ -239,7 +284,12 @@ class _Run:
         }
 
     def _take_turns(
-        self, pool: Pool, detector: FailureDetector, client: _native.StoreClient, setup: dict
+        self,
+        pool: Pool,
+        detector: FailureDetector,
+        client: _native.StoreClient,
+        setup: dict,
+        options: JobOptions,
     ) -> tuple[dict, dict]:
         """Runs the schedule, and has the results uploaded. If some are lost before that, a new schedule reads
         the workers' receipts, as a new coordinator would, and makes only what is missing."""
@@ -247,29 +297,40 @@ class _Run:
 
         def record(spec: dict) -> bool:
             setup["spec"] = spec
+            self.keeper.remember(setup=setup)
             return True
 
-        for turn in range(_TURNS_MAX):
+        first_turn = self.keeper.estate.notes.get("turn", -1) + 1
+        setback = "its driver was lost, and another has resumed the job" if first_turn else None
+        for turn in range(first_turn, first_turn + _TURNS_MAX):
+            self.keeper.remember(turn=turn, setup=setup, history=setup.get("history", {}))
             seconds = time.monotonic() - self.started
             first_attempt = {"first_attempt": turn * ATTEMPTS_PER_TURN}
             excluded = Excluded(set(), set())
             driver = _Driver(self.loaded, detector, setup | first_attempt, seconds, excluded, record)
-            if turn:
-                what = "results were lost before they were stored, and are made again"
-                driver.tell("fault", {"time": seconds, "node": None, "what": what})
+            if setback:
+                driver.tell("fault", {"time": seconds, "node": None, "what": setback})
+                _await_actors(detector, self.head)
                 driver.inherit()
-            files = self._drive(driver, detector, pool)
+            files = self._drive(driver, detector, pool, setup["spec"]["workers"])
             setup["history"] = json.loads(driver.schedule.progress())["history"]
+            if files is None:
+                self.observe(
+                    {"note": f"planning again, for the {len(pool.members())} workers that there are now"}
+                )
+                setup, setback = self._setup(options, pool, setup["history"]["replicated_bytes"]), None
+                continue
+            setback = "results were lost before they were stored, and are made again"
             if not self.uploads:
                 self._reread_input(pool, detector)
-                return json.loads(driver.schedule.report(driver.now())), {}
+                return driver.report(first_turn), {}
             if (kept := join_kept(detector, client, files, self.kept) if self.kept else {}) is None:
                 continue
             if stored := upload_results(
                 detector, self.head, self.output, files, uploaded, self.resources.wait_seconds, kept
             ):
                 self._reread_input(pool, detector)
-                return json.loads(driver.schedule.report(driver.now())), stored
+                return driver.report(first_turn), stored
         raise JobFailedError(f"workers were lost {_TURNS_MAX} times as they stored the result; run it again")
 
     def _reread_input(self, pool: Pool, detector: FailureDetector) -> None:
@@ -295,8 +356,10 @@ class _Run:
             elif isinstance(cause := getattr(error, "cause", None), InputError):
                 raise cause
 
-    def _drive(self, driver: Driver, detector: FailureDetector, pool: Pool) -> list[dict]:
-        """The files of the result, once the schedule has them all."""
+    def _drive(
+        self, driver: Driver, detector: FailureDetector, pool: Pool, planned_for: int
+    ) -> list[dict] | None:
+        """The files of the result, once the schedule has them all. None if the job had better be planned again."""
         shown_at, plan, stalls = 0.0, None, Stalls(pool, self.resources.wait_seconds)
         with contextlib.closing(driver.steps()) as steps:
             for _ in steps:
@@ -308,6 +371,12 @@ class _Run:
                     if not driver.ending:
                         self.head.require()
                         stalls.look(progress)
+                        self.keeper.mention(history=progress["history"])
+                        staying = sum(not member.notice_seconds for member in pool.members().values())
+                        if staying >= _GROWTH_MIN * planned_for and _is_early(
+                            progress, len(self.source.shard_rows)
+                        ):
+                            return None
                         pool.dismiss(progress["released"])
         match driver.ending:
             case {"do": "commit", "files": files}:

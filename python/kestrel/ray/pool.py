@@ -22,8 +22,9 @@ from kestrel.core import units
 from kestrel.core.background import keep_running
 from kestrel.errors import InputError, KestrelError, UnavailableError
 from kestrel.ray import notices
-from kestrel.ray.actor import JobWorker, WorkerConfig
+from kestrel.ray.actor import WorkerConfig
 from kestrel.ray.head import Head
+from kestrel.ray.keeper import Keeper, end_all_that_wait
 from kestrel.runtime.local import MEMORY_MIN
 from kestrel.runtime.member import Member
 
@@ -35,8 +36,13 @@ _THREADS_MAX = 4
 _MEMORY_PER_THREAD = 2 << 30
 #: By default a worker is started only for this many points, which take about as long to search as it takes to start.
 _POINTS_PER_THREAD_MIN = 50_000
-#: How long to wait for the others once one worker is up, if the user asked for no number. They may join later.
+#: An autoscaler is asked for a CPU for this many points. They take it about as long to search as a node takes to start.
+_POINTS_PER_THREAD_WANTED = 1_000_000
+_WORKERS_WANTED_MAX = 1000
+#: How long to wait for the next worker once some are up, if the user asked for no number. They may join later.
 _STRAGGLER_SECONDS = 20.0
+#: A worker that has found a node is up within this long. After that, jobs that have no driver must make room.
+_START_SECONDS = 8.0
 #: The pause before replacing a worker that never came up, since its node may fail the next one too.
 _RETRY_SECONDS = 2.0
 
@@ -47,10 +53,13 @@ class Shape(NamedTuple):
     workers: int
     threads: int
     memory: int
+    #: How many more are asked for, though the cluster has no room for them, and not waited for.
+    extra: int = 0
 
     def __str__(self) -> str:
         each = f"{units.format_count(self.threads, 'CPU')} and {units.format_bytes(self.memory)}"
-        return f"{units.format_count(self.workers, 'worker')} of {each}"
+        more = f", and {self.extra:,} more if it can grow" if self.extra else ""
+        return f"{units.format_count(self.workers, 'worker')} of {each}{more}"
 
 
 @dataclass(frozen=True)
@@ -74,7 +83,10 @@ class Resources:
             raise InputError(f"memory is {given}: allow {least} or more")
 
     def shape(self, points: int) -> Shape:
-        """By default, as many workers as fit in what is free now, each small enough for any node."""
+        """By default, as many workers as fit in what is free now, each small enough for any node.
+
+        If the job needs more, it asks for those too, which makes an autoscaler add nodes.
+        """
         offers = (node["Resources"] for node in ray.nodes() if node["Alive"])
         nodes = [(offer["CPU"], offer.get("memory", 0)) for offer in offers if offer.get("CPU", 0) >= 1]
         narrowest = int(min((cpus for cpus, _ in nodes), default=1))
@@ -86,15 +98,19 @@ class Resources:
         vacancies = min(free.get("CPU", 0) // threads, free.get("memory", 0) // memory)
         # If another job has everything, this one will have the cluster's room when its turn comes.
         fitting = min(room, vacancies or room, math.ceil(points / _POINTS_PER_THREAD_MIN / threads))
-        return Shape(self.workers or max(1, int(fitting)), threads, memory)
+        wanted = min(math.ceil(points / _POINTS_PER_THREAD_WANTED / threads), _WORKERS_WANTED_MAX)
+        if self.workers or not fitting:
+            return Shape(self.workers or wanted, threads, memory)
+        return Shape(int(fitting), threads, memory, extra=max(0, wanted - int(fitting)))
 
 
 class Pool:
-    """Keeps `shape.workers` actors asked for. It is the failure detector's source of members and of actors."""
+    """Keeps the shape's actors asked for. It is the failure detector's source of members and of actors."""
 
-    def __init__(self, config: WorkerConfig, shape: Shape, head: Head):
-        self._config, self._shape, self._head = ray.put(config), shape, head
-        self._names = map(worker_name, itertools.count())
+    def __init__(self, config: WorkerConfig, shape: Shape, head: Head, keeper: Keeper):
+        self._config, self._shape, self._head, self._keeper = ray.put(config), shape, head, keeper
+        inherited = keeper.estate.workers
+        self._names = map(worker_name, itertools.count(len(inherited)))
         #: Every actor that has been asked for and has not died, whether or not it has found a node.
         self._actors: dict[str, ActorHandle] = {}
         self._members: dict[str, Member] = {}
@@ -106,8 +122,9 @@ class Pool:
         self._inbox: queue.SimpleQueue[Callable[[], None] | None] = queue.SimpleQueue()
         self._thread = threading.Thread(target=self._serve, name="pool", daemon=True)
         self._is_closed = False
-        for _ in range(shape.workers):
-            self._inbox.put(self._launch)
+        for name, actor in inherited.items():
+            self._inbox.put(partial(self._start, name, actor))
+        self._inbox.put(self._launch)
         self._thread.start()
         self._closing = threading.Event()
         keep_running(
@@ -139,13 +156,16 @@ class Pool:
     def wait_for_workers(self, resources: Resources, is_needless: Callable[[], bool]) -> None:
         """Waits for the workers, which an autoscaler may have to find nodes for, or until `is_needless`."""
         deadline, asked_at = time.monotonic() + resources.wait_seconds, time.monotonic()
+        limit, count = deadline, 0
+        patient_until = asked_at + min(_START_SECONDS, resources.wait_seconds / 2)
         while len(self._members) < self._shape.workers:
             now = time.monotonic()
             self._head.require()
             if self._refusal:
                 raise self._refusal
             if self._members and not resources.workers:
-                deadline = min(deadline, now + _STRAGGLER_SECONDS)
+                if len(self._members) > count:
+                    deadline, count = min(limit, now + _STRAGGLER_SECONDS), len(self._members)
                 if now > deadline:
                     return
             elif now > deadline:
@@ -154,6 +174,8 @@ class Pool:
                 asked_at = now
                 if is_needless():
                     return
+                if now > patient_until and self._lacks_room():
+                    end_all_that_wait()
             time.sleep(0.02)
 
     def dismiss(self, names: Iterable[str]) -> None:
@@ -170,6 +192,12 @@ class Pool:
             # Ray's calls never return without its head, and its workers then end by themselves.
             while self._thread.is_alive() and not self._head.is_lost:
                 self._thread.join(_RETRY_SECONDS)
+
+    def _lacks_room(self) -> bool:
+        """Whether some worker that is awaited may have found no node."""
+        free, shape = ray.available_resources(), self._shape
+        room = min(free.get("CPU", 0) // shape.threads, free.get("memory", 0) // shape.memory)
+        return room < shape.workers - len(self._members)
 
     def _shortage(self, seconds: float) -> str:
         whole = ray.cluster_resources()
@@ -193,9 +221,16 @@ class Pool:
         call.future().add_done_callback(lambda reply: self._inbox.put(lambda: handle(name, reply)))
 
     def _launch(self) -> None:
-        name, shape = next(self._names), self._shape
+        """Asks for as many as are missing. One whose node has notice counts as gone."""
+        shape, leaving = self._shape, sum(member.notice_seconds > 0 for member in self._members.values())
         options = {"num_cpus": shape.threads, "memory": shape.memory, "scheduling_strategy": "SPREAD"}
-        actor = self._actors[name] = JobWorker.options(**options).remote()
+        missing = shape.workers + shape.extra + leaving - len(self._actors)
+        if names := list(itertools.islice(self._names, max(0, missing))):
+            for name, actor in zip(names, self._keeper.hire(names, options), strict=True):
+                self._start(name, actor)
+
+    def _start(self, name: str, actor: ActorHandle) -> None:
+        self._actors[name] = actor
         self._when_done(actor.start.remote(name, self._config), self._on_start, name)
 
     def _on_start(self, name: str, reply: Future) -> None:

@@ -36,7 +36,8 @@ class Contents:
         for file in files:
             is_tagged = store.is_url(file.url) and file.version and not reads_all
             (self._tagged if is_tagged else self._files).append(file)
-        self._times = self._times_now()
+        #: When each file that has an ETag was written.
+        self.times = self._times_now()
         # Times still catch a change that is undone. A write through a memory map sets them only if its page was clean.
         for file in self._files:
             if not store.is_url(file.url):
@@ -53,7 +54,7 @@ class Contents:
 
     def require_unchanged(self) -> None:
         """Raises `InputError` if any file has other bytes now, or has been written under its ETag."""
-        for file, before, now in zip(self._tagged, self._times, self._times_now(), strict=True):
+        for file, before, now in zip(self._tagged, self.times, self._times_now(), strict=True):
             if before != now:
                 raise file.changed()
         for file, before, now in zip(self._files, self.digests, _hashed(self._files)[0], strict=True):
