@@ -79,6 +79,7 @@ as a sketch, and was *lent* whole. *Letters* are blocks of mail, and *tiles* wer
 | [join-and-planes](join-and-planes.md) | How cheap can the exchange's range join be? | Planes rule out more than boxes, but both aims were missed. | Yes. |
 | [planes-for-groups](planes-for-groups.md) | Where can the join lose more of its time? | Planes for whole groups, and k-means leaves: 0.6 of the time in a large region. | Yes. |
 | [screen](screen.md) | What is left to save on AVX2? | A first test on fewer coordinates, which sets its own width: a tenth to a seventh of the join. | Yes. |
+| [compact-blocks](compact-blocks.md) | Can a join test fewer pairs? | Sorted queries, in blocks that end at gaps: 0.80 to 0.89 of the join, and 0.95 of the home search. | Yes. |
 | [wide-product](wide-product.md) | How can wide embeddings be searched fast? | A product of bytes over each pair once, on the leading axes, with reaches that are guessed and then checked. | Yes. |
 | [cheaper-walk](cheaper-walk.md) | Can `sketch` find its crossings in half the time? | Nearly: choose faces without coordinates, prove a wall only where it matters, and read depths off the scores. | Yes. |
 
