@@ -184,6 +184,7 @@ class JobDisplay:
         self._has_overrun = False
         self._ahead = None
         self._lost: list[str] = []
+        self._left: list[str] = []
 
     def show_plan(self, plan: dict | None) -> None:
         """Shows the plan the first time that there is one."""
@@ -197,6 +198,9 @@ class JobDisplay:
         known, self._lost = self._lost, state.get("lost", [])
         if lost := [name for name in self._lost if name not in known]:
             self._progress.note(describe_loss(lost, state))
+        known, self._left = self._left, state.get("left", [])
+        if left := [name for name in self._left if name not in known]:
+            self._progress.note(f"{', '.join(left)} handed over and left")
         done, tasks = state["rounds"][str(state["round"])]
         parts = [f"{done}/{tasks} tasks"]
         if state["seconds_left"] is not None:

@@ -20,8 +20,9 @@ from kestrel.cluster.context import Context
 from kestrel.cluster.errors import Garbled
 from kestrel.cluster.etcd import Entry, Leadership, Mirror, campaign
 from kestrel.cluster.jobs.execution import Execution
+from kestrel.cluster.jobs.roster import Roster
 from kestrel.cluster.jobs.standby import stand_by
-from kestrel.cluster.membership import HEAD_KEY, Membership
+from kestrel.cluster.membership import HEAD_KEY
 from kestrel.errors import KestrelError, UnavailableError
 from kestrel.runtime.failure_detector import FailureDetector
 
@@ -74,7 +75,7 @@ class _Coordinator:
     def __init__(self, context: Context, leadership: Leadership) -> None:
         self._context, self._leadership = context, leadership
         self._detector = FailureDetector(
-            context.config.store_client(), partial(Membership, context.etcd), Workers
+            context.config.store_client(), partial(Roster, context.etcd), Workers
         )
         self._execution = Execution(context, leadership, self._detector)
         self._has_left = False

@@ -126,7 +126,7 @@ class Execution:
             self._start_again(job, "was begun by another release")
             return
         publisher = Publisher(self._context, job.id, lambda: self._guards(job), earlier)
-        relocated_at, lacks_stand_in, plan = 0.0, threading.Event(), None
+        relocated_at, departures, lacks_stand_in, plan = 0.0, 0, threading.Event(), None
         early_check = EarlyCheck()
         if is_new and not job.options.get("on_repeat"):
             early_check.start(self._context, snapshot)
@@ -145,8 +145,9 @@ class Execution:
                     to_write = json.loads(plan)["chosen"]["disk_bytes"] * (1 - earlier.get("progress", 0.0))
                     driver.in_background(partial(self._clear_disks, job.spec, to_write))
                 self._detector.adapt_timeout(driver.schedule.round(), driver.now())
-                if publisher.is_stalled and driver.now() > relocated_at + _RELOCATE_SECONDS:
-                    relocated_at = driver.now()
+                may_have_moved = publisher.is_stalled or driver.departures > departures
+                if may_have_moved and driver.now() > relocated_at + _RELOCATE_SECONDS:
+                    relocated_at, departures = driver.now(), driver.departures
                     driver.in_background(lambda: self._relocate(job, snapshot, driver, lacks_stand_in))
         if driver.ending["do"] == "commit":
             return self._commit(job, snapshot, driver, left_out)

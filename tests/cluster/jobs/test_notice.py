@@ -1,0 +1,127 @@
+"""A host that gets SIGTERM, or is drained, hands over before it leaves."""
+
+import os
+import signal
+
+import pytest
+from kestrel.cluster import membership
+from kestrel.cluster.processes import ProcessRegistry
+
+#: Far longer than any test waits, so a host that ends has not merely run out of time. Nor does repair step in.
+PATIENT = {"notice_seconds": 3600, "repair_after_seconds": 3600}
+PATIENCE_SECONDS = 120
+LAYOUTS = {"small regions": ("--regions=10",), "parts": ("--regions=5", "--parts=4")}
+
+
+@pytest.fixture(scope="module")
+def shared_rig(start_module_rig, points):
+    rig = start_module_rig(5, **PATIENT)
+    rig.kestrel("ingest", "cards", *points.files)
+    return rig
+
+
+@pytest.fixture
+def rig(shared_rig):
+    shared_rig.cluster.up()
+    return shared_rig
+
+
+def signal_hosts(rig, number: int, *hosts: str) -> list:
+    supervisors = [ProcessRegistry(rig.config, host).find("supervisor") for host in hosts]
+    for supervisor in supervisors:
+        os.kill(supervisor.pid, number)
+    return supervisors
+
+
+def have_ended(supervisors: list) -> bool:
+    return all(supervisor.wait(PATIENCE_SECONDS) for supervisor in supervisors)
+
+
+def has_file(rig, node: str, job: str, pattern: str) -> bool:
+    record = rig.etcd.get(f"jobs/{job}")
+    return bool(record) and any(rig.path(node, record.value["folder"]).glob(pattern))
+
+
+def a_sender(rig, job: str) -> tuple[str, str]:
+    """A node whose region has sent sketches, and its host, which has neither Ray's head nor the coordinator."""
+    head, leader = rig.etcd.get(membership.HEAD_KEY).value["host"], rig.etcd.get("coordinator").value["node"]
+    plain = (node for node in rig.config.nodes.values() if node.host != head and node.name != leader)
+    return max((node.name, node.host) for node in plain if has_file(rig, node.name, job, "support-*"))
+
+
+def run_until(rig, job: str, stage: str, *options: str):
+    """Holds every task of the stage at its end. Returns the job's client, and the file whose removal lets them go."""
+    hold = rig.arm(f"task.{stage}.end", "always hold")
+    client = rig.cluster.popen("run", "cards", "--job", job, "--max-replication=100", *options)
+    rig.until(lambda: any(has_file(rig, node, job, f"begun-*-{stage}-*") for node in rig.config.nodes))
+    return client, hold
+
+
+def report_of(rig, client, job: str, points) -> dict:
+    """The job must commit the right answer, with no task done twice."""
+    _, said = client.communicate(timeout=PATIENCE_SECONDS)
+    assert client.returncode == 0, said
+    report, ends = rig.client.result(job).report, {}
+    for span in sorted(report["timeline"], key=lambda span: span["end"]):
+        task = tuple(span["task"].values())
+        # A second attempt may begin while the first one's receipt is on its way, but not after its node has left.
+        assert span["start"] <= ends.get(task, span["start"]) or span["start"] < left_at(report), span
+        if span["ending"] == "done":
+            ends.setdefault(task, span["end"])
+    assert report["digest"] == points.digest
+    return report | {"said": said}
+
+
+def left_at(report: dict) -> float:
+    return min(fault["time"] for fault in report["faults"] if fault["what"] == "handed over and left")
+
+
+@pytest.mark.parametrize(
+    ("how", "layout"), [("stop", "small regions"), ("stop", "parts"), ("drain", "parts")]
+)
+def test_a_host_that_has_handed_over_is_not_missed_by_the_running_job(rig, points, how, layout):
+    job = f"{how}-{layout[0]}"
+    client, hold = run_until(rig, job, "match", *LAYOUTS[layout])
+    (node, host), unfinished = a_sender(rig, job), rig.arm("task.finish.start", "always hold")
+    if how == "stop":
+        leaving = signal_hosts(rig, signal.SIGTERM, host)
+        rig.until(lambda: not (member := membership.members(rig.etcd).get(node)) or member.notice_seconds)
+        hold.unlink()
+        assert have_ended(leaving)
+    else:
+        drain = rig.cluster.popen("drain", node)
+        rig.until(lambda: rig.etcd.get(membership.DRAINING + node))
+        hold.unlink()
+        assert "is drained" in drain.communicate(timeout=PATIENCE_SECONDS)[0]
+        rig.kill(node)
+        rig.kestrel("drain", node, "--undo")
+    rig.cluster.wipe(node)
+    rig.until(lambda: rig.etcd.get(f"progress/{job}").value["left"])
+    unfinished.unlink()
+    report = report_of(rig, client, job, points)
+    assert report["kinds"]["index"]["replicated_bytes"] > 0
+    assert f"{node} handed over and left" in report["said"] and "lost" not in report["said"]
+
+
+def test_a_host_hands_over_its_last_copies(rig):
+    holders = rig.until(lambda: rig.is_settled() and rig.listed("batch"))
+    # Two members of etcd must stay.
+    name, pair = next((name, nodes) for name, nodes in holders.items() if max(nodes) > "node2")
+    first, second = sorted(pair)
+    rig.kill(first)
+    assert have_ended(signal_hosts(rig, signal.SIGTERM, rig.config.nodes[second].host))
+    heirs = set(rig.listed("batch")[name]) - set(pair)
+    assert heirs and all(name in rig.on_disk(heir) for heir in heirs)
+
+
+def test_a_stop_of_all_hosts_waits_for_no_job_and_nor_does_an_interrupt(rig, points):
+    client, held = run_until(rig, "stopped", "home", *points.options)
+    *others, last = rig.config.hosts
+    assert have_ended(signal_hosts(rig, signal.SIGINT, last))
+    assert have_ended(signal_hosts(rig, signal.SIGTERM, *others))
+    held.unlink()
+    client.kill()
+    client.communicate()
+    rig.cluster.up()
+    rig.kestrel("run", "cards", "--job=stopped", "--max-replication=100", *points.options)
+    assert rig.client.result("stopped").report["digest"] == points.digest
