@@ -14,6 +14,10 @@ from random import Random
 
 from .cluster import ETCD, NODE, Cluster
 from .machines import CLIENTS_ADDRESS, Host, command_line, sh, signal_all
+from .schedule import SPOILED_HELP
+
+#: How long systemd waits for a service to stop.
+STOP_SECONDS = 90
 
 
 @dataclass(frozen=True)
@@ -118,6 +122,35 @@ def empty_disk(cluster: Cluster, victim: Victim, rng: Random) -> Iterator[None]:
     yield
 
 
+@action("notice")
+def notice(cluster: Cluster, victim: Victim, rng: Random) -> Iterator[None]:
+    """The hosts are stopped as by a service manager, and must end by themselves."""
+    supervisors = [cluster.give_notice(host) for host in victim.hosts]
+    yield
+    for supervisor in supervisors:
+        supervisor.wait(STOP_SECONDS)
+
+
+@action("preemption")
+def preemption(cluster: Cluster, victim: Victim, rng: Random) -> Iterator[None]:
+    """The host has notice, which is sometimes shorter than it expects. Then it is taken with its disk."""
+    supervisor = cluster.give_notice(victim.hosts[0])
+    yield
+    with contextlib.suppress(subprocess.TimeoutExpired):
+        supervisor.wait(rng.choice([0, 30, 30]))
+    with empty_disk(cluster, victim, rng):
+        pass
+
+
+@action(SPOILED_HELP)
+def spoil_help(cluster: Cluster, victim: Victim, rng: Random) -> Iterator[None]:
+    """Each light copy and each file of leads is deleted, or has a bit flipped."""
+    for path in (path for host in victim.hosts for path in cluster.stored_files(host)):
+        if path.name.startswith("light-copy-") or "-leads-" in path.name:
+            flip_a_bit(path, rng) if rng.random() < 0.5 else path.unlink(missing_ok=True)
+    yield
+
+
 @action("old disk")
 def old_disk(cluster: Cluster, victim: Victim, rng: Random) -> Iterator[None]:
     with disk_out(cluster, victim.hosts[0]):
@@ -207,11 +240,15 @@ def stuck_disk(cluster: Cluster, victim: Victim, rng: Random) -> Iterator[None]:
 def flip_bits(cluster: Cluster, victim: Victim, rng: Random) -> Iterator[None]:
     """One bit in every file that the host's nodes store."""
     for path in cluster.stored_files(victim.hosts[0]):
-        with contextlib.suppress(OSError, ValueError), path.open("r+b") as file:
-            offset = rng.randrange(path.stat().st_size)
-            byte = os.pread(file.fileno(), 1, offset)[0]
-            os.pwrite(file.fileno(), bytes([byte ^ 1 << rng.randrange(8)]), offset)
+        flip_a_bit(path, rng)
     yield
+
+
+def flip_a_bit(path: Path, rng: Random) -> None:
+    with contextlib.suppress(OSError, ValueError), path.open("r+b") as file:
+        offset = rng.randrange(path.stat().st_size)
+        byte = os.pread(file.fileno(), 1, offset)[0]
+        os.pwrite(file.fileno(), bytes([byte ^ 1 << rng.randrange(8)]), offset)
 
 
 @action("full disk")

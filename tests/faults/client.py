@@ -199,6 +199,8 @@ def traits(report: dict) -> list[str]:
         return []
     is_shared = report["plan"]["chosen"]["parts"] > 1 and report["kinds"]["index"]["copied_bytes"] > 0
     found = [f"{exchange} exchange", *["regions shared"] * is_shared]
+    found += ["scouts"] * any(span["task"]["stage"].startswith("scout-") for span in report["timeline"])
+    found += ["a hand-over"] * any("handed over" in fault["what"] for fault in report["faults"])
     return found + [f"{trait}, tasks redone" for trait in found if report["tasks_redone"]]
 
 

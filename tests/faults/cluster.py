@@ -98,6 +98,11 @@ class Cluster:
                     start_new_session=True,
                 )
 
+    def give_notice(self, host: Host) -> subprocess.Popen:
+        """Sends SIGTERM to the host's supervisor, and returns that."""
+        self._supervisors[host].terminate()
+        return self._supervisors[host]
+
     def operate(self, *arguments: object, on: Host | None = None) -> subprocess.CompletedProcess:
         """Runs an operator's `kestrel` command, on a host or beside the clients."""
         command = [*(on.enter if on else ()), self._kestrel, *map(str, arguments)]

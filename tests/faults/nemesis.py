@@ -29,8 +29,10 @@ from .schedule import (
     PHASES,
     READERS,
     RETURN,
+    SCOUTING,
     SCRIPTS,
     SLOW_COPY,
+    SLOW_PARTS,
     STAGE_POINTS,
     STAGES,
     Fault,
@@ -43,6 +45,8 @@ HOLD_SECONDS = 5
 POLL_SECONDS = 1
 #: Longer than the rest of an ingest takes, and shorter than the 4 s after which an ailing run's disk counts as stuck.
 SLOW_DISK_SECONDS = 2.5
+#: A job that gets scouts if its parts take this long.
+SCOUTED_JOB, SCOUTED_PART_SECONDS = {"regions": 2, "parts": 16, "segments": 1, "max-replication": 100}, 0.5
 
 
 class Nemesis:
@@ -158,7 +162,7 @@ class Nemesis:
             aimed_at = (
                 name for names in (*PHASES.values(), *AIMS.values(), *PACED_AIMS.values()) for name in names
             )
-            for name in sorted({"store.read", *STAGE_POINTS, *aimed_at}):
+            for name in sorted({"store.read", *STAGE_POINTS, *SCOUTING, *aimed_at}):
                 locks.enter_context(self._failpoint_locks[name])
             with self.having(self.cluster.hosts):
                 yield
@@ -176,6 +180,8 @@ class Nemesis:
         if fault.phase == "late sender":
             self.failpoints.catch(LATE_SENDER, provoke, CATCH_SECONDS)
             return self.failpoints.catch(fault.failpoint, lambda: None, HOLD_SECONDS)
+        if fault.phase == "scouting":
+            return self.catch_amid_scouts(fault, rng)
         if fault.failpoint != "store.read":
             return self.failpoints.catch(fault.failpoint, provoke, CATCH_SECONDS)
         # A job's first read is of a shard. So wait for a later task, and catch the read that follows.
@@ -184,6 +190,23 @@ class Nemesis:
             self.failpoints.catch(reader, provoke, CATCH_SECONDS)
             let_read = partial(self.failpoints.release_all, reader)
             return self.failpoints.catch(fault.failpoint, let_read, CATCH_SECONDS)
+
+    def catch_amid_scouts(self, fault: Fault, rng: Random) -> int | None:
+        """Scouts need slow parts and idle nodes. Only a region that has been lost has `scout-rematch`."""
+        submit = partial(
+            self.workload.spawn, f"bait-{fault.seed}", partial(self.workload.submit, **SCOUTED_JOB)
+        )
+
+        def lose_a_region() -> None:
+            owner = self.failpoints.catch("task.shrink.start", submit, 3 * CATCH_SECONDS)
+            with actions.kill_node(self.cluster, Victim([], owner), rng):
+                self.failpoints.release_all("task.shrink.start")
+
+        with self._failpoint_locks["scouting"], self.alone(), contextlib.ExitStack() as slowness:
+            for point in SLOW_PARTS:
+                slowness.enter_context(self.failpoints.slow(point, SCOUTED_PART_SECONDS))
+            provoke = lose_a_region if "rematch" in fault.failpoint else submit
+            return self.failpoints.catch(fault.failpoint, provoke, 3 * CATCH_SECONDS)
 
     def provoke(self, fault: Fault, rng: Random) -> None:
         """Starts work that will pass the fault's failpoint."""
@@ -238,6 +261,9 @@ class Nemesis:
             host = next((host for host in cluster.hosts if host.owns(holder)), host)
         elif fault.target == "another host":
             host = rng.choice([host for host in cluster.hosts if not (holder and host.owns(holder))])
+        elif fault.target == "owner":
+            indexed = (hosts for name, hosts in cluster.holders().items() if "/index-" in name)
+            host = rng.choice(sorted(set().union(*indexed), key=cluster.hosts.index) or [host])
         elif fault.target == "shared host":
             host = cluster.shared_host
         elif fault.target == "etcd member":

@@ -32,7 +32,7 @@ def run_in_sandbox(seed: int, kestrel: Path, folder: Path) -> None:
     history.note("setup", points=vars(points), one_at_a_time=plan.one_at_a_time, faults=faults)
 
     prepare_sandbox()
-    is_wide = schedule.is_wide(seed) or schedule.is_ailing(seed)
+    is_wide = schedule.is_wide(seed) or (schedule.is_ailing(seed) and not schedule.is_scouted(seed))
     settings = IMPATIENT_WITH_DISKS if schedule.is_ailing(seed) else {}
     settings = settings | ({"copies": 3} if schedule.has_three_copies(seed) else {})
     cluster = Cluster(

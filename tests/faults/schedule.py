@@ -74,7 +74,7 @@ RETURN = "old members return"
 """One more operation, which follows the other faults of each run that has a restore."""
 
 FOLDERS = ["empty folder", "old folder"]
-DESTRUCTIVE = {"empty disk", "old disk", "flip bits", "dead disk", "emptied disk", *FOLDERS}
+DESTRUCTIVE = {"empty disk", "old disk", "flip bits", "dead disk", "emptied disk", "preemption", *FOLDERS}
 
 READERS = [f"task.{stage}.start" for stage in ("home", "match", "refine", "join", "finish")]
 """Where a task is about to fetch other tasks' files, each host's through one of its nodes: the relay."""
@@ -213,6 +213,17 @@ def has_three_copies(seed: int) -> bool:
     return is_racked(seed) and seed % 4 >= 2
 
 
+FIRST_SCOUTED_SEED = 7 * 10**9
+SCOUTING = around("lighten scout-search scout-match scout-rematch")
+SCOUT_ACTIONS = ["kill node", "kill host", "pause host", "partition", "preemption"]
+SPOILED_HELP = "spoil light copies and leads"
+
+
+def is_scouted(seed: int) -> bool:
+    """Seeds from seven billion on are racked too, but all their other faults are notices, or are aimed at scouts."""
+    return seed >= FIRST_SCOUTED_SEED
+
+
 @dataclass(frozen=True)
 class Fault:
     action: str
@@ -279,6 +290,8 @@ def draw(seed: int, lease_seconds: float) -> Schedule:
     if is_racked(seed) and not only:
         faults = [against_a_rack(fault, lease_seconds) for fault in faults]
         faults.insert(0, lost_rack(seed))
+    if is_scouted(seed) and not only:
+        faults = [lost_rack(seed), *notices_and_scouts(seed, lease_seconds)]
     if any(fault.action == "restore" for fault in faults):
         faults.append(Fault(RETURN, "", "", "", 0, 0, Random(f"{seed} return").getrandbits(32)))
     return Schedule(one_at_a_time, faults, closing_fault(seed))
@@ -365,6 +378,32 @@ def lost_rack(seed: int) -> Fault:
     phase = rng.choice(["ingest", "result write", "commit", "any stage", "any stage"])
     points = [point for point in PHASES.get(phase, STAGE_POINTS) if point not in SLOW_PARTS]
     return Fault(LOST_RACK, "rack", phase, rng.choice(points), 0, 0, rng.getrandbits(32))
+
+
+def notices_and_scouts(seed: int, lease_seconds: float) -> list[Fault]:
+    """Two notices at any stage, two blows to a scout, its owner or the coordinator, and one to their files."""
+    rng = Random(f"{seed} scouts")
+    stages = [point for point in STAGE_POINTS if point not in SLOW_PARTS]
+    teams = ["holder", "holder", "owner", "coordinator"]
+    kinds = [
+        ("notice", ["holder", "coordinator", "ray head", "rack", "everything"], "any stage", stages),
+        ("preemption", ["holder", "holder", "coordinator", "another host"], "any stage", stages),
+        (rng.choice(SCOUT_ACTIONS), teams, "scouting", SCOUTING),
+        (rng.choice(SCOUT_ACTIONS), teams, "scouting", SCOUTING),
+        (SPOILED_HELP, ["everything"], "scouting", SCOUTING[1::2]),
+    ]
+    return [
+        Fault(
+            action,
+            rng.choice(targets),
+            phase,
+            rng.choice(points),
+            seconds=lease_seconds * (action in ("pause host", "partition")) + rng.randint(1, 3),
+            gap=round(rng.uniform(0, 2), 1),
+            seed=rng.getrandbits(32),
+        )
+        for action, targets, phase, points in rng.sample(kinds, len(kinds))
+    ]
 
 
 def amid_thefts(fault: Fault) -> Fault:
