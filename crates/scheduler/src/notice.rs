@@ -69,14 +69,15 @@ impl Notices {
             let rebuild_bytes = budget.region_bytes(job) * f64::from(job.graph.regions())
                 / f64::from(job.setup.spec.workers.max(1));
             let has_room = bytes <= budget.room_for_fault().max(0.0);
-            let rebuild_keeps_limit = rebuild_bytes < bytes.min(budget.slack())
+            // The margin is for copies that can be done without. Work is thrown away only by the projection itself.
+            let only_rebuild_fits = (rebuild_bytes..bytes).contains(&budget.slack())
                 && self.hosts.iter().all(|other| *other == host)
                 && !budget.is_rebuild_negligible(job);
             if !has_room && notice.leaves_at.is_none() {
                 continue;
             }
             self.hosts.extend((bytes > 0.0).then_some(host));
-            if has_room || !rebuild_keeps_limit {
+            if has_room || !only_rebuild_fits {
                 budget.spend(bytes);
                 job.nodes[node].departure = Departure::HandingOver;
             } else {
