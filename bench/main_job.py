@@ -3,6 +3,7 @@
 
     .venv/bin/python bench/main_job.py WORK_DIR --points 50e6 --nodes 32 --kill
     .venv/bin/python bench/main_job.py WORK_DIR --data INPUT --nodes 40 --racks 8 --kill --calm-too
+    .venv/bin/python bench/main_job.py WORK_DIR --data INPUT --nodes 40 --kill --preempt 9 19 29 39 --every 20
 
 It uses only the public commands, so the same file can time any commit: see --kestrel. Every run is
 verified. The last line of the output is the median time, in seconds.
@@ -24,6 +25,7 @@ from collections.abc import Iterator, Sequence
 from pathlib import Path
 
 KESTREL = Path(sys.executable).with_name("kestrel")
+NOTICE_SECONDS = 30
 
 
 class Cluster:
@@ -101,12 +103,34 @@ def destroy_rack(
 ) -> str | None:
     """Kills the rack's hosts and removes their disks, etcd's data included, once `run` has ended the round before."""
     hosts = [host for host in status["hosts"] if host["rack"] == rack]
-    nodes = [node for node in status["nodes"] if node["host"] in {host["name"] for host in hosts}]
-    pids = [each.get(name) for each in hosts + nodes for name in ("pid", "raylet_pid", "etcd_pid")]
-    pids += [status["ray"]["pid"] for host in hosts if host["name"] == status["ray"]["head"]]
     ends = (re.match(r"round (\d) .* done", line) for line in client.stderr)
     if not hosts or not any(end and int(end[1]) >= at_round - 1 for end in ends):
         return None
+    destroy(hosts, status)
+    sys.stderr.writelines(line for line in client.stderr if line.startswith("kestrel:"))
+    return rack
+
+
+def preempt(numbers: list[int], every: float, client: subprocess.Popen, status: dict) -> str:
+    """Gives these hosts notice in turn, and destroys each once it has ended or its notice has."""
+    started, taken = time.monotonic(), []
+    for turn, host in enumerate((status["hosts"][number] for number in numbers), 1):
+        time.sleep(max(0.0, started + turn * every - time.monotonic()))
+        told = time.monotonic()
+        os.kill(host["pid"], signal.SIGTERM)
+        while os.path.exists(f"/proc/{host['pid']}/cwd") and time.monotonic() < told + NOTICE_SECONDS:
+            time.sleep(0.05)
+        taken.append(f"{host['name']} after {time.monotonic() - told:.1f} s")
+        destroy([host], status)
+    sys.stderr.writelines(line for line in client.stderr if line.startswith("kestrel:"))
+    return " and ".join(taken)
+
+
+def destroy(hosts: list[dict], status: dict) -> None:
+    """Kills the hosts' processes, and removes their disks."""
+    nodes = [node for node in status["nodes"] if node["host"] in {host["name"] for host in hosts}]
+    pids = [each.get(name) for each in hosts + nodes for name in ("pid", "raylet_pid", "etcd_pid")]
+    pids += [status["ray"]["pid"] for host in hosts if host["name"] == status["ray"]["head"]]
     # All are stopped first, or one would start another again.
     for number in (signal.SIGSTOP, signal.SIGKILL):
         for pid in filter(None, pids):
@@ -114,17 +138,20 @@ def destroy_rack(
                 os.killpg(pid, number)
     for each in hosts + nodes:
         shutil.rmtree(each["dir"], ignore_errors=True)
-    sys.stderr.writelines(line for line in client.stderr if line.startswith("kestrel:"))
-    return rack
 
 
-def time_job(cluster: Cluster, job_id: str, options: argparse.Namespace, kill: bool) -> float:
+def time_job(
+    cluster: Cluster, job_id: str, options: argparse.Namespace, kill: bool, repeat: int = 0
+) -> float:
     command = ["run", "points", "--job", job_id, *options.job_option]
-    status = cluster.status() if kill and options.racks else None
+    status = cluster.status() if kill and (options.racks or options.preempt) else None
     started = time.monotonic()
     client = cluster.start(*command, stderr=subprocess.PIPE) if kill else cluster.start(*command, "--quiet")
-    if status:
-        killed = destroy_rack(cluster, f"rack{options.rack}", options.round, client, status)
+    if status and options.preempt:
+        killed = preempt(options.preempt, options.every, client, status)
+    elif status:
+        rack, at_round = (each[repeat % len(each)] for each in (options.rack, options.round))
+        killed = destroy_rack(cluster, f"rack{rack}", at_round, client, status)
     else:
         killed = kill_in_round_three(cluster, job_id, client) if kill else None
     if client.wait():
@@ -178,10 +205,20 @@ def parse_options() -> argparse.Namespace:
     add(
         "--rack",
         type=int,
-        default=0,
-        help="which one; 0 to 2 hold etcd's members, and 4 most often Ray's head",
+        nargs="+",
+        default=[0],
+        help="which one, for each repeat in turn; 0 to 2 hold etcd's members, and 4 most often Ray's head",
     )
-    add("--round", type=int, default=3, choices=range(1, 5), help="the round at whose start it is destroyed")
+    add(
+        "--round",
+        type=int,
+        nargs="+",
+        default=[3],
+        choices=range(1, 5),
+        help="the round at whose start it is destroyed",
+    )
+    add("--preempt", type=int, nargs="+", metavar="HOST", help="--kill then takes these, with 30 s of notice")
+    add("--every", type=float, default=20, help="the seconds between two notices")
     add("--copies", type=int, help="of each durable file")
     add("--calm-too", action="store_true", help="run an undisturbed job before each one with a kill")
     add("--quick", action="store_true", help="verify with --quick --top 200")
@@ -210,7 +247,7 @@ def main() -> None:
             for repeat in range(options.repeats):
                 for name, kill in [("calm", False)] * options.calm_too + [("run", options.kill)]:
                     settle(cluster)
-                    seconds = time_job(cluster, f"{name}-{repeat}", options, kill)
+                    seconds = time_job(cluster, f"{name}-{repeat}", options, kill, repeat)
                     cluster.call("delete", f"{name}-{repeat}")
                 times.append(seconds)
     finally:
