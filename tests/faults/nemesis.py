@@ -45,8 +45,8 @@ HOLD_SECONDS = 5
 POLL_SECONDS = 1
 #: Longer than the rest of an ingest takes, and shorter than the 4 s after which an ailing run's disk counts as stuck.
 SLOW_DISK_SECONDS = 2.5
-#: A job that gets scouts if its parts take this long.
-SCOUTED_JOB, SCOUTED_PART_SECONDS = {"regions": 2, "parts": 16, "segments": 1, "max-replication": 100}, 0.5
+#: A job that gets scouts if its parts take this long: one of the seven nodes has two of its regions.
+SCOUTED_JOB, SCOUTED_PART_SECONDS = {"regions": 8, "parts": 8, "segments": 1, "max-replication": 100}, 0.4
 
 
 class Nemesis:

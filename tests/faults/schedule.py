@@ -383,7 +383,8 @@ def lost_rack(seed: int) -> Fault:
 def notices_and_scouts(seed: int, lease_seconds: float) -> list[Fault]:
     """Two notices at any stage, two blows to a scout, its owner or the coordinator, and one to their files."""
     rng = Random(f"{seed} scouts")
-    stages = [point for point in STAGE_POINTS if point not in SLOW_PARTS]
+    # A region that has segments has no `home`.
+    stages = [point for point in STAGE_POINTS if point not in (*SLOW_PARTS, *around("home"))]
     teams = ["holder", "holder", "owner", "coordinator"]
     kinds = [
         ("notice", ["holder", "coordinator", "ray head", "rack", "everything"], "any stage", stages),
