@@ -108,7 +108,8 @@ as a sketch, and was *lent* whole. *Letters* are blocks of mail, and *tiles* wer
 | [ingest](ingest.md) | What makes an ingest safe to repeat, and even? | A batch is known by its contents, and shards take slots on a ring. | Yes. `verify` has since grown. |
 | [garbage-collection](garbage-collection.md) | How can deletion never lose a file? | It rests on states that cannot be left, and never on a clock. | Yes, as [backup](backup.md) amends it. |
 | [confirmed-holders](confirmed-holders.md) | What if a disk is replaced just before a commit? | The transaction compares every holder's membership. | Yes. |
-| [racks](racks.md) | How do files outlive a rack, and what if a result is lost all the same? | One rule keeps copies in two racks, within copysets of four hosts. A second job makes a lost result again. | Yes. Its figures are arithmetic. |
+| [racks](racks.md) | How do files outlive a rack, and what if a result is lost all the same? | One rule keeps copies in two racks, within copysets of four hosts. A second job makes a lost result again. | Yes. |
+| [notice](notice.md) | What can a host save in 30 s? | All its finished work. A tenth of the hosts cost 5 to 12% more time in the simulation of a recorded job, and about 0.3 of replication. | Yes. |
 | [resumed-jobs](resumed-jobs.md) | How does a stopped job keep its work, and an urgent one go first? | Its folder stays open under a mark, and its next run is a takeover. | Yes. |
 | [ray-and-etcd](ray-and-etcd.md) | Why these two, and at what cost? | Calls and consensus are not our idea. A node idles at about 100 MiB. | Yes. |
 | [layout](layout.md) | How is the Python package divided, and what can go? | In layers that a linter holds. Little: `ray start` costs 25 times the memory. | Yes. |
