@@ -262,13 +262,13 @@ def test_an_etcd_of_three_of_which_one_can_be_reached_is_refused(tmp_path, live,
 
 def test_a_start_waits_for_a_second_member_that_is_reached_a_little_later(tmp_path):
     with three_members(tmp_path, advertise_truly=False) as urls, ThreadPoolExecutor() as pool:
-        late = f"127.0.0.1:{free_port()}"
-        settings = Settings("0" * 32, etcd_endpoints=[urls[0], f"http://{late}"])
+        advertised = urls[1].replace("http://127.0.0.1", "127.0.0.2")
+        settings = Settings("0" * 32, etcd_endpoints=urls[:1])
         config = Config(tmp_path / "cluster.toml", settings, {}, {})
         connect(config, patience=120).txn()
         check = pool.submit(require_second_member, config)
         wait([check], 1.5)
-        with proxies(tmp_path, urls[1:2], [late]):
+        with proxies(tmp_path, urls[1:2], [advertised]):
             assert check.exception() is None
 
 
