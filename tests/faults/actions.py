@@ -18,6 +18,8 @@ from .schedule import SPOILED_HELP
 
 #: How long systemd waits for a service to stop.
 STOP_SECONDS = 90
+#: A task stays held for this long after a notice, or its job might end before it has heard.
+HEARD_SECONDS = 2
 
 
 @dataclass(frozen=True)
@@ -126,6 +128,7 @@ def empty_disk(cluster: Cluster, victim: Victim, rng: Random) -> Iterator[None]:
 def notice(cluster: Cluster, victim: Victim, rng: Random) -> Iterator[None]:
     """The hosts are stopped as by a service manager, and must end by themselves."""
     supervisors = [cluster.give_notice(host) for host in victim.hosts]
+    time.sleep(HEARD_SECONDS)
     yield
     for supervisor in supervisors:
         supervisor.wait(STOP_SECONDS)
@@ -135,6 +138,7 @@ def notice(cluster: Cluster, victim: Victim, rng: Random) -> Iterator[None]:
 def preemption(cluster: Cluster, victim: Victim, rng: Random) -> Iterator[None]:
     """The host has notice, which is sometimes shorter than it expects. Then it is taken with its disk."""
     supervisor = cluster.give_notice(victim.hosts[0])
+    time.sleep(HEARD_SECONDS)
     yield
     with contextlib.suppress(subprocess.TimeoutExpired):
         supervisor.wait(rng.choice([0, 30, 30]))

@@ -45,8 +45,11 @@ HOLD_SECONDS = 5
 POLL_SECONDS = 1
 #: Longer than the rest of an ingest takes, and shorter than the 4 s after which an ailing run's disk counts as stuck.
 SLOW_DISK_SECONDS = 2.5
-#: A job that gets scouts if its parts take this long: one of the seven nodes has two of its regions.
-SCOUTED_JOB, SCOUTED_PART_SECONDS = {"regions": 8, "parts": 8, "segments": 1, "max-replication": 100}, 0.4
+#: Two jobs that get scouts if their parts take this long. The first leaves nodes idle. But with so few points, `match` has
+#: only one part for each sender, and so needs the second.
+SCOUTED_PART_SECONDS = 0.5
+SCOUTED_SEARCH = {"regions": 2, "parts": 16, "segments": 1, "max-replication": 100}
+SCOUTED_MATCH = SCOUTED_SEARCH | {"regions": 8, "parts": 8}
 
 
 class Nemesis:
@@ -192,20 +195,21 @@ class Nemesis:
             return self.failpoints.catch(fault.failpoint, let_read, CATCH_SECONDS)
 
     def catch_amid_scouts(self, fault: Fault, rng: Random) -> int | None:
-        """Scouts need slow parts and idle nodes. Only a region that has been lost has `scout-rematch`."""
-        submit = partial(
-            self.workload.spawn, f"bait-{fault.seed}", partial(self.workload.submit, **SCOUTED_JOB)
-        )
+        """Scouts need slow parts and idle nodes. For `match` a region is first lost, before that stage or after it."""
+        is_match = "match" in fault.failpoint
+        job = partial(self.workload.submit, **SCOUTED_MATCH if is_match else SCOUTED_SEARCH)
+        submit = partial(self.workload.spawn, f"bait-{fault.seed}", job)
 
         def lose_a_region() -> None:
-            owner = self.failpoints.catch("task.shrink.start", submit, 3 * CATCH_SECONDS)
+            point = "task.shrink.start" if "rematch" in fault.failpoint else "task.sketch.start"
+            owner = self.failpoints.catch(point, submit, 3 * CATCH_SECONDS)
             with actions.kill_node(self.cluster, Victim([], owner), rng):
-                self.failpoints.release_all("task.shrink.start")
+                self.failpoints.release_all(point)
 
         with self._failpoint_locks["scouting"], self.alone(), contextlib.ExitStack() as slowness:
             for point in SLOW_PARTS:
                 slowness.enter_context(self.failpoints.slow(point, SCOUTED_PART_SECONDS))
-            provoke = lose_a_region if "rematch" in fault.failpoint else submit
+            provoke = lose_a_region if is_match else submit
             return self.failpoints.catch(fault.failpoint, provoke, 3 * CATCH_SECONDS)
 
     def provoke(self, fault: Fault, rng: Random) -> None:
