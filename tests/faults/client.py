@@ -201,6 +201,8 @@ def traits(report: dict) -> list[str]:
     found = [f"{exchange} exchange", *["regions shared"] * is_shared]
     found += ["scouts"] * any(span["task"]["stage"].startswith("scout-") for span in report["timeline"])
     found += ["a hand-over"] * any("handed over" in fault["what"] for fault in report["faults"])
+    if any(fault["what"] == "resumed the job" for fault in report["faults"]):
+        found.append("a resumed run" if "cpu_seconds_resumed" in report else "a preemption")
     return found + [f"{trait}, tasks redone" for trait in found if report["tasks_redone"]]
 
 

@@ -4,7 +4,7 @@ import time
 from pathlib import Path
 from random import Random
 
-from . import schedule
+from . import interruptions, schedule
 from .client import Client
 from .cluster import IMPATIENT_WITH_DISKS, LEASE_SECONDS, Cluster, Stuck
 from .history import History
@@ -19,7 +19,8 @@ PART_SECONDS = 0.3
 
 
 def run_in_sandbox(seed: int, kestrel: Path, folder: Path) -> None:
-    plan, rng = schedule.draw(seed, LEASE_SECONDS), Random(seed)
+    is_interrupted = interruptions.is_interrupted(seed)
+    plan, rng = (interruptions if is_interrupted else schedule).draw(seed, LEASE_SECONDS), Random(seed)
     points = Points(
         seed,
         dim=rng.choice([3, 8, 24, 24]),
@@ -41,7 +42,9 @@ def run_in_sandbox(seed: int, kestrel: Path, folder: Path) -> None:
     workload = Workload(
         Client("first", kestrel, cluster.environment, "d", points, history, PATIENCE_SECONDS), seed
     )
-    nemesis = Nemesis(cluster, workload, schedule.is_lagging(seed))
+    nemesis = (interruptions.Interrupter if is_interrupted else Nemesis)(
+        cluster, workload, schedule.is_lagging(seed)
+    )
     try:
         cluster.found()
         nemesis.recover()
