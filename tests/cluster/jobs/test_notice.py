@@ -6,6 +6,7 @@ import signal
 import pytest
 from kestrel.cluster import membership
 from kestrel.cluster.processes import ProcessRegistry
+from kestrel.cluster.storage import upload
 
 #: Far longer than any test waits, so a host that ends has not merely run out of time. Nor does repair step in.
 PATIENT = {"notice_seconds": 3600, "repair_after_seconds": 3600}
@@ -86,6 +87,7 @@ def test_a_host_that_has_handed_over_is_not_missed_by_the_running_job(rig, point
     if how == "stop":
         leaving = signal_hosts(rig, signal.SIGTERM, host)
         rig.until(lambda: not (member := membership.members(rig.etcd).get(node)) or member.notice_seconds)
+        assert node not in upload.takers(rig.etcd)[0]
         hold.unlink()
         assert have_ended(leaving)
     else:

@@ -43,7 +43,7 @@ def takers(etcd: Etcd) -> tuple[dict[str, Member], Redundancy]:
     """The nodes that may be given new files, and how those are to be spread."""
     for _ in range(_RETURN_SECONDS):
         draining, members = catalog.draining(etcd), membership.stores(etcd)
-        found = {name: member for name, member in members.items() if name not in draining}
+        found = {name: m for name, m in members.items() if name not in draining and not m.notice_seconds}
         if (redundancy := Redundancy.of(members.values())).is_met(found.values()):
             return found, redundancy
         time.sleep(1)
