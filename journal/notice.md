@@ -34,11 +34,24 @@ runs those for two regions. Also, a node with two regions ended `search` 14 s af
 
 Notice saves time and not bytes: a tenth of the hosts add 0.26 to 0.52 to the replication of large regions, about half of it for the heirs' scouts in the last row. So a job that is planned near the limit ends above it.
 
+On one machine, two of 20 hosts were taken from a job on 1.5M points of `ledger`, with their disks. They left 3.7 and 1.4 s after SIGTERM. None of 293 tasks was redone, and replication went from 1.57 to 1.83.
+The hosts shared four cores, so its 25 s against a calm 30 s show nothing. Notice has not been run on separate machines.
+
+| Stopping six idle hosts, one run each | Before | Now |
+|---|---|---|
+| One host | 0.3 s | 0.7 s |
+| The other five together | 1.7 s | 3.9 s |
+| One, after etcd has lost its quorum | 3.2 s | 6.6 to 8.9 s |
+| `kestrel down` | 0.5 s | 0.4 s |
+
+A host cannot tell a lost quorum from an election. Giving up sooner would end a hand-over whenever a member of etcd leaves with it.
+
 ## Wrong guesses
 
 - **Only heirs were taken to need help.** A host that leaves during `route` has no region yet, but some node is dealt two. That job took 112 s. With scouts for every node that has more than its share, it took 97.
 - **The margin for optional copies was applied to a hand-over.** On 40 hosts of one machine that gave a region up at `match`, in a job that ended at 1.89. The projection alone now decides, so its error can take such a job a little over the limit.
 - **What running tasks had yet to write was left out of the cost.** A drain during `merge` then ended at 1.884, under a limit of 1.872.
 - **The supervisor signalled a node's whole group,** which has its worker. It now signals the node alone.
+- **One job was thought to bring all of the promise check's scouts.** With its few points `match` has one part for each sender, so `scout-match` needs eight regions and the loss of one.
 
 Random faults during a hand-over also found an older bug. A step that gave up a region's state, to have it made again, could still send a scout to read that state, and the schedule then failed the job.
