@@ -222,7 +222,8 @@ def test_the_command_writes_the_same_pairs_in_pieces(has_queries, tmp_path, monk
         len(pq.read_table(file)["neighbors"].combine_chunks().flatten()) for file in Path("out").glob("p*")
     ]
     assert max(sizes) <= 3000 < sum(sizes) == json.loads(Path("out/_report.json").read_text())["pairs"]
-    assert cli.main(["verify", "in.parquet", "out"]) == 3 and "with --radius" in capsys.readouterr().err
+    assert cli.main(["verify", "in.parquet", "out", *more]) == 0
+    assert "every row has the input's card" in capsys.readouterr().out
 
 
 @pytest.mark.parametrize(

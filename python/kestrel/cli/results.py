@@ -131,20 +131,32 @@ def _verify_job(arguments, effort, show):
     return Verdict(**schema.split(Verdict, answer)[0])
 
 
-def _print_verdict(verdict, quick: bool) -> None:
-    from kestrel.verify.check import CONFIDENCE
+def _checks_of_all_rows(verdict, quick: bool) -> list[str]:
+    from kestrel.verify.pairs import PairsVerdict
 
+    if isinstance(verdict, PairsVerdict):
+        return [
+            f"verified: each of {verdict.points:,} ids has one row of up to {verdict.k:,} neighbours within {verdict.radius}",
+            f"the rows have the report's {verdict.pairs:,} pairs",
+            "the input repeats no id, every neighbour exists"
+            + ", and every pair is listed from both ends" * verdict.is_self_join,
+        ]
     links = "the input repeats no id, every neighbour exists"
     links += ", and every score follows from the lists" * bool(verdict.scoring)
-    top = f", the {verdict.rows_top:,} with the highest scores among them" * bool(verdict.rows_top)
-    lines = [
+    return [
         f"verified: each of {verdict.points:,} ids has one row of {verdict.k} neighbours",
         "the rows have the report's digest"
         if verdict.has_digest
         else "not checked, for want of a report: the digest, and any scores",
         f"not checked, with --quick: that {links}" if quick else links,
-        f"{verdict.rows_compared:,} rows equal brute force{top}",
     ]
+
+
+def _print_verdict(verdict, quick: bool) -> None:
+    from kestrel.verify.check import CONFIDENCE
+
+    top = f", the {verdict.rows_top:,} with the highest scores among them" * bool(verdict.rows_top)
+    lines = [*_checks_of_all_rows(verdict, quick), f"{verdict.rows_compared:,} rows equal brute force{top}"]
     if verdict.is_rounded:
         lines.append("the lists are those of the input rounded to float32, and not of its own values")
     if verdict.kept:

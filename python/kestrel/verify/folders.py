@@ -27,6 +27,7 @@ from kestrel.verify.brute_force import unit_vectors
 from kestrel.verify.check import Effort, Verdict, check, spread_on_threads
 from kestrel.verify.kept import check_kept
 from kestrel.verify.links import check_links, check_neighbors_exist
+from kestrel.verify.pairs import check_pairs, check_report
 from kestrel.verify.progress import Show, show_nothing
 from kestrel.verify.scans import RESULT_COLUMNS, SCORE_COLUMNS, Claims, Piece, item_type, vectors_of
 from kestrel.verify.shuffle import LocalScratch
@@ -195,10 +196,16 @@ def check_folder(
     """
     files = local_files(inputs), local_files(queries)
     report = _report(out)
-    if Path(out, _REPORT_NAME).exists():
+    if has_radius := "radius" in report:
+        if k is not None:
+            raise InputError(f"{out} was made with --radius; leave out --k")
+        check_report(str(out), report)
+    elif Path(out, _REPORT_NAME).exists():
         _check_layout(out, report)
     results = _pieces([out], RESULT_COLUMNS, *SCORE_COLUMNS)
-    if report:
+    if has_radius:
+        claims = Claims(0, metric=report["metric"], has_queries="queries" in report)
+    elif report:
         claims = Claims.of(report)
     else:
         claims = Claims(
@@ -229,6 +236,8 @@ def check_folder(
         searched, asking = (
             [_Prepared(piece, claims.metric, is_rounded) for piece in pieces] for pieces in (points, asked)
         )
+        if has_radius:
+            return check_pairs(searched, results, report, effort.sample, spread, asking)
         return check(searched, results, claims, effort, spread, asking)
 
     try:
@@ -244,9 +253,10 @@ def check_folder(
     if names := _kept_sources(rows, columns[0], _other_columns(out), report):
         sides = (rows, list(names.values())), (results, list(names))
         check_kept(*([_KeptValues(piece, own) for piece in pieces] for pieces, own in sides), list(names))
-    if not effort.quick and asked:
+    needs_links = not (effort.quick or has_radius)
+    if needs_links and asked:
         check_neighbors_exist(results, points, verdict.k)
-    elif not effort.quick:
+    elif needs_links:
         with tempfile.TemporaryDirectory(prefix="kestrel-") as folder:
             check_links(results, verdict.k, verdict.scoring, claims.metric, spread, LocalScratch(folder))
     return dataclasses.replace(verdict, kept=tuple(names))

@@ -90,7 +90,8 @@ class _Sieve(NamedTuple):
     limits: np.ndarray
 
 
-def _sieve(queries: Queries, vectors: np.ndarray, precision: type[np.floating]) -> _Sieve:
+def sieve(queries: Queries, vectors: np.ndarray, precision: type[np.floating]) -> _Sieve:
+    """The factors of a matrix product that rules out points beyond the queries' last distances."""
     # With ε the precision's epsilon, |q|² - 2 q·x + |x|² is within (dim + 3) · ε · (|q|² + |x|²) of the true squared
     # distance, and the defined one is at least as near. Rounding the coordinates adds at most 3 ε · (|q|² + |x|²).
     # Clipping averts overflow, and moves no points apart.
@@ -113,7 +114,7 @@ def _within_claims(queries: Queries, vectors: np.ndarray) -> Iterator[tuple[np.n
     Each tile of points meets every query in float32, which is twice as fast. The few queries that come near any of
     its points meet it again in float64, which can tell the points of a tight cluster apart.
     """
-    coarse, fine = (_sieve(queries, vectors, precision) for precision in (np.float32, np.float64))
+    coarse, fine = (sieve(queries, vectors, precision) for precision in (np.float32, np.float64))
     columns, dim = coarse.queries.T.copy(), vectors.shape[1]
     step, found, count = max(1, _TILE_PAIRS // len(queries.ids)), [], 0
     for start in range(0, len(vectors), step):

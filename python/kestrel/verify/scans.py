@@ -183,7 +183,7 @@ class Summary(NamedTuple):
 def result_rows(piece: Piece, k: int, has_scores: bool) -> Iterator[Rows]:
     """The rows of a piece of the result, a batch at a time."""
     for batch in piece.batches():
-        _check_types(batch, has_scores)
+        check_types(batch, has_scores)
         scores, reasons = np.ones(len(batch), np.float32), np.zeros(len(batch), np.int32)
         if has_scores:
             if absent := [name for name in SCORE_COLUMNS if name not in batch.schema.names]:
@@ -215,7 +215,7 @@ def _decoded(kind: pa.DataType) -> pa.DataType:
     return kind.value_type if pa.types.is_dictionary(kind) else kind
 
 
-def _check_types(batch: pa.RecordBatch, has_scores: bool) -> None:
+def check_types(batch: pa.RecordBatch, has_scores: bool) -> None:
     """A cast to the expected type would mend some wrong values, and break down on others."""
 
     def is_number(kind: pa.DataType) -> bool:

@@ -13,7 +13,7 @@ from pathlib import Path
 from typing import TYPE_CHECKING
 
 from kestrel.core.parallel import in_parallel
-from kestrel.core.result_format import REPORT_NAME, require_k_nearest
+from kestrel.core.result_format import REPORT_NAME
 from kestrel.errors import InputError, NotFoundError, WrongResultError
 from kestrel.io import conversion
 from kestrel.io.file_order import TableFile
@@ -74,7 +74,6 @@ def of_result(path: str) -> Iterator[str]:
     url = store.locate(path)
     is_plain = not store.is_url(url) and not glob.glob("run-*.parquet", root_dir=url)
     report = manifest.read_report(url)
-    require_k_nearest(url, report or {})
     if not (files := manifest.result_files(url, report)) and not is_plain:
         if report:
             integrity.require_rows(url, report, [])
