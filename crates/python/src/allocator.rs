@@ -18,7 +18,7 @@ const PLENTIFUL_SHARE: f64 = 0.65;
 /// A process is looked at often enough that, at this many bytes a second, it cannot fill its limit in between.
 const GROWTH_RATE_MAX: f64 = 100e9;
 /// Under a smaller limit no freed memory is kept. On a busy machine a look can come so late that it would fill the rest.
-const AMPLE_BYTES: u64 = 640 << 20;
+pub const AMPLE_BYTES: u64 = 640 << 20;
 
 /// Keeps freed memory for `kept_ms` from now on, or if memory `is_short` returns it at once.
 pub fn set_retention(kept_ms: c_long, is_short: bool) {

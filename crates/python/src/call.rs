@@ -2,14 +2,16 @@
 //! the exceptions of `kestrel.errors`.
 
 use std::any::Any;
+use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::sync::mpsc::{RecvTimeoutError, sync_channel};
+use std::sync::mpsc::sync_channel;
 use std::thread;
 use std::time::Duration;
 
 use kestrel_task::TaskError;
 use pyo3::prelude::*;
 use pyo3::types::PyType;
+use rayon::ThreadPool;
 
 const SIGNAL_INTERVAL: Duration = Duration::from_millis(50);
 
@@ -61,22 +63,52 @@ pub fn interruptible<T: Send>(
     py: Python<'_>,
     work: impl FnOnce(&AtomicBool) -> Result<T, Failure> + Send,
 ) -> PyResult<T> {
+    interruptible_on(py, None, work)
+}
+
+/// As [`interruptible`], but on a thread of `pool` if there is one.
+pub fn interruptible_on<T: Send>(
+    py: Python<'_>,
+    pool: Option<&ThreadPool>,
+    work: impl FnOnce(&AtomicBool) -> Result<T, Failure> + Send,
+) -> PyResult<T> {
     let cancelled = &AtomicBool::new(false);
     py.detach(|| {
-        thread::scope(|scope| {
-            let (running, watcher) = sync_channel::<()>(0);
-            let worker = scope.spawn(move || {
-                let _running = running;
-                work(cancelled)
-            });
+        let (sender, ended) = sync_channel(1);
+        let run = move || drop(sender.send(catching(|| work(cancelled))));
+        let watch = || {
             let mut signals = Ok(());
-            while signals.is_ok() && watcher.recv_timeout(SIGNAL_INTERVAL) == Err(RecvTimeoutError::Timeout) {
-                signals = Python::attach(|py| py.check_signals());
+            loop {
+                if let Ok(outcome) = ended.recv_timeout(SIGNAL_INTERVAL) {
+                    return signals.map(|()| outcome);
+                }
+                signals = signals.and_then(|()| Python::attach(|py| py.check_signals()));
+                cancelled.fetch_or(signals.is_err(), Ordering::Relaxed);
             }
-            cancelled.fetch_or(signals.is_err(), Ordering::Relaxed);
-            let outcome = worker.join().unwrap_or_else(|panic| Err(Failure::from_panic(&*panic)));
-            signals?;
-            Ok(outcome?)
-        })
+        };
+        let outcome = match pool {
+            Some(pool) => pool.in_place_scope(|scope| {
+                scope.spawn(|_| run());
+                watch()
+            }),
+            None => thread::scope(|scope| {
+                let (worker, outcome) = (scope.spawn(run), watch());
+                worker.join().expect("its panics are caught");
+                outcome
+            }),
+        };
+        Ok(outcome??)
     })
+}
+
+/// Runs `work`, which cannot be cancelled, on this thread.
+pub fn uninterrupted<T: Send>(
+    py: Python<'_>,
+    work: impl FnOnce() -> Result<T, Failure> + Send,
+) -> PyResult<T> {
+    Ok(py.detach(|| catching(work))?)
+}
+
+fn catching<T>(work: impl FnOnce() -> Result<T, Failure>) -> Result<T, Failure> {
+    catch_unwind(AssertUnwindSafe(work)).unwrap_or_else(|panic| Err(Failure::from_panic(&*panic)))
 }

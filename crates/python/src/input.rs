@@ -14,7 +14,7 @@ use pyo3::pybacked::PyBackedBytes;
 use pyo3::types::{PyByteArray, PyBytes};
 
 use crate::buffers::borrowed;
-use crate::call::{Failure, interruptible};
+use crate::call::{Failure, interruptible, uninterrupted};
 use crate::results::parse_id_type;
 use crate::store::Blob;
 
@@ -184,7 +184,7 @@ impl Input {
 
     /// Every row's id, as little-endian uint64.
     fn ids<'py>(&self, py: Python<'py>) -> PyResult<Bound<'py, PyByteArray>> {
-        let ids = interruptible(py, |_| Ok(self.0.ids(0..self.0.rows())?))?;
+        let ids = uninterrupted(py, || Ok(self.0.ids(0..self.0.rows())?))?;
         Ok(PyByteArray::new(py, bytemuck::cast_slice(&ids)))
     }
 

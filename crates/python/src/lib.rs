@@ -11,6 +11,7 @@ mod fork;
 mod index;
 mod input;
 mod local;
+mod pool;
 mod redundancy;
 mod results;
 mod schedule;

@@ -2,17 +2,24 @@
 
 use std::path::PathBuf;
 use std::sync::OnceLock;
-use std::sync::atomic::Ordering;
+use std::sync::atomic::{AtomicBool, Ordering};
 
-use kestrel_runtime::local::{Event, Matrices, Options, run};
+use kestrel_runtime::local::{Event, Matrices, Options, new_pool, run, threads};
 use pyo3::buffer::PyBuffer;
 use pyo3::exceptions::PyValueError;
 use pyo3::prelude::*;
+use rayon::ThreadPool;
 
+use crate::allocator::{AMPLE_BYTES, within};
 use crate::buffers::writable;
 use crate::call::interruptible;
 use crate::input::Input;
+use crate::pool::with_kept_pool;
 use crate::results::stamped;
+
+/// A job is small if its vectors and lists have at most so many values. Its threads are then kept for the next call, and
+/// nothing watches its memory. A larger job's threads end with it, which frees all that the allocator holds for them.
+const SMALL_JOB_VALUES: u64 = 1 << 21;
 
 /// Fills `folder` and returns the report. Options, events and the report are all JSON.
 /// `observe` is called from several threads; if it raises, the job stops and so does this call.
@@ -37,7 +44,11 @@ pub fn run_local(
         None => None,
     };
     let raised = OnceLock::new();
-    let report = interruptible(py, |cancelled| {
+    let (queries, threads) = (queries.map(|queries| &queries.0), threads(&input.0, &options));
+    let rows = input.0.rows() + queries.map_or(0, |queries| queries.rows());
+    let values = rows * (input.0.dim() + options.k) as u64;
+    let is_small = arrays.is_some() && options.memory_bytes >= AMPLE_BYTES && values <= SMALL_JOB_VALUES;
+    let job = |pool: &ThreadPool, cancelled: &AtomicBool| {
         let tell = |event: Event| {
             let event = serde_json::to_string(&event).expect("plain data");
             if let Err(error) = crate::fork::attach(|py| observe.call1(py, (event,)).map(drop)) {
@@ -48,12 +59,14 @@ pub fn run_local(
         let matrices = arrays
             .map(|(ids, neighbours, distances)| Matrices::new(ids, neighbours, distances))
             .transpose()?;
-        let queries = queries.map(|queries| &queries.0);
-        let report = crate::allocator::within(options.memory_bytes, || {
-            run(&input.0, queries, &options, &folder, matrices.as_ref(), &tell, cancelled)
-        })?;
+        let report = run((&input.0, queries), &options, pool, &folder, matrices.as_ref(), &tell, cancelled)?;
         Ok(serde_json::to_string(&stamped(report)).expect("plain data"))
-    });
+    };
+    let report = if is_small {
+        with_kept_pool(py, threads, |pool| interruptible(py, |cancelled| job(pool, cancelled)))
+    } else {
+        interruptible(py, |cancelled| within(options.memory_bytes, || job(&new_pool(threads)?, cancelled)))
+    };
     raised.into_inner().map_or(report, Err)
 }
 

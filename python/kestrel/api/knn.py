@@ -1,6 +1,8 @@
 """`kestrel.knn`: neighbours of points that Python already holds."""
 
 import contextlib
+import os
+import shutil
 import tempfile
 import warnings
 from collections.abc import Iterator, Sequence
@@ -137,7 +139,7 @@ def knn(
                 room = lambda matrix: np.pad(matrix, [(0, 0), (1, 0)])
                 found = replace(found, neighbors=room(found.neighbors), distances=room(found.distances))
         else:
-            folder = Path(stack.enter_context(tempfile.TemporaryDirectory(prefix="kestrel-")))
+            folder = stack.enter_context(_folder_if_needed())
             found = _search_into_arrays(source, queries, folder, options, int(bool(include_self)), resources)
         if kept:
             columns = pa.concat_tables(map(joinable, kept.pieces())).drop_columns("id")
@@ -153,6 +155,17 @@ def knn(
     )
     unlisted = (found.neighbors[:, 1:], found.distances[:, 1:]) if k == 1 and options.scores else None
     return replace(found, neighbors=neighbors, distances=distances, includes_self=True, _unlisted=unlisted)
+
+
+@contextlib.contextmanager
+def _folder_if_needed() -> Iterator[Path]:
+    """A temporary name that nobody can guess. Making the folder would be a fifth of a small call, so the engine does that."""
+    folder = Path(tempfile.gettempdir(), f"kestrel-{os.urandom(16).hex()}")
+    try:
+        yield folder
+    finally:
+        if os.path.exists(folder):
+            shutil.rmtree(folder)
 
 
 def _search_and_score(points, queries, options: JobOptions, resources: dict) -> Neighbors:

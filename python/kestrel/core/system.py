@@ -127,9 +127,9 @@ def usable_memory() -> int:
     """The machine's, or the container's if that is less."""
     limits = [os.sysconf("SC_PAGE_SIZE") * os.sysconf("SC_PHYS_PAGES")]
     for name in ("memory.max", "memory/memory.limit_in_bytes"):
-        path = Path("/sys/fs/cgroup", name)
-        if os.access(path, os.R_OK) and (text := path.read_text().strip()).isdigit():
-            limits.append(int(text))
+        with contextlib.suppress(OSError), open(f"/sys/fs/cgroup/{name}", "rb", buffering=0) as file:
+            if (text := file.read().strip()).isdigit():
+                limits.append(int(text))
     return min(limits)
 
 

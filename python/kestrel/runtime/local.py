@@ -1,6 +1,5 @@
 """A job in this process, from an opened input to a folder of results."""
 
-import dataclasses
 import json
 import shutil
 from collections.abc import Callable
@@ -57,7 +56,7 @@ def run_job(
     """Writes the result and its report into the empty `folder`, and returns the report.
 
     With `queries`, the rows are theirs. `arrays` are the rows' ids as uint64, and matrices of uint64 and float32
-    whose last columns get the neighbours and the distances. No files are written then, and there can be no scores.
+    whose last columns get the neighbours and the distances. There can be no scores then, and `folder` is made only for scratch files.
     `observe` is given `{"planned": plan}` once, and `{"progress": {round, stage, done, tasks}}` often.
     In between, `{"searched": {task, percent}}` says how far a long task of that stage has got.
     A float64 matrix in memory is searched with its own values, unless it was opened for rounding.
@@ -68,11 +67,11 @@ def run_job(
     given = points, queries
     points, queries = points.unrounded(), queries and queries.unrounded()
     id_type = points.id_type if queries is None else joint_id_type(points, queries, options)
-    settings = dataclasses.asdict(options) | {
+    settings = vars(options) | {
         "threads": threads,
         "memory_bytes": memory,
         "is_memory_default": is_memory_default,
-        "disk_bytes": shutil.disk_usage(folder).free,
+        "disk_bytes": shutil.disk_usage(folder if arrays is None else folder.parent).free,
         "shard_rows": shard_rows,
     }
     tell = lambda event: observe(json.loads(event))

@@ -1,7 +1,6 @@
 //! One index on its own, in memory, for `kestrel.Index` and the transformer. They check all shapes and ranges.
 
 mod engine;
-mod pool;
 
 use std::sync::OnceLock;
 use std::sync::atomic::{AtomicBool, AtomicU8, AtomicUsize, Ordering::Relaxed};
@@ -15,8 +14,8 @@ use rayon::prelude::*;
 use crate::buffers::writable;
 use crate::call::Failure;
 use crate::input::Input;
+use crate::pool::on_threads;
 use engine::{Engine, Nearest, row_of};
-use pool::on_threads;
 
 /// Queries are searched in batches whose vectors and lists take about this much.
 const BATCH_BYTES: usize = 256 << 20;

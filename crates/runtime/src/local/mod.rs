@@ -22,6 +22,7 @@ use kestrel_task::{
     FileId, Graph, Input, JobSpec, Kind, PlanSummary, QuerySet, Result, Scoring, Stage, TaskError, TaskId,
     TaskOutput,
 };
+use rayon::{ThreadPool, ThreadPoolBuilder};
 use serde::{Deserialize, Serialize};
 
 use crate::cache::Cache;
@@ -94,12 +95,24 @@ pub enum Event<'a> {
     },
 }
 
+/// How many threads a job's pool should have: fewer than were asked for, if memory is too short for them all.
+pub fn threads(input: &Dataset, options: &Options) -> usize {
+    MemoryBudget::new(input, options).threads as usize
+}
+
+/// Starts threads that can run a job's tasks.
+pub fn new_pool(threads: usize) -> Result<ThreadPool> {
+    let pool = ThreadPoolBuilder::new().num_threads(threads).stack_size(STACK_BYTES).build();
+    pool.map_err(|error| TaskError::BadInput(format!("{error}; ask for fewer threads")))
+}
+
 /// Writes the result's Parquet files into `folder`, where scratch files also lie while it runs.
 /// With `matrices`, the rows go there instead, and there can be no scores, which are computed from the files.
+/// `folder` is then made only if a scratch file needs it. The caller must not be one of the [`threads`] of `pool`.
 pub fn run(
-    input: &Dataset,
-    queries: Option<&Dataset>,
+    (input, queries): (&Dataset, Option<&Dataset>),
     options: &Options,
+    pool: &ThreadPool,
     folder: &Path,
     matrices: Option<&Matrices>,
     observe: &(dyn Fn(Event) + Sync),
@@ -147,9 +160,6 @@ pub fn run(
     spec.shards = shards.len() as u32;
     spec.sample_rows_max =
         Some(kestrel_rounds::sample_rows_max(&kestrel_rounds::as_planned(&spec), budget.planning_bytes));
-    let pool =
-        rayon::ThreadPoolBuilder::new().num_threads(budget.threads as usize).stack_size(STACK_BYTES).build();
-    let pool = pool.map_err(|error| TaskError::BadInput(format!("{error}; ask for fewer threads")))?;
     let scratch = Scratch::new(folder, budget.shelf_bytes);
     let (started, failed) = (Instant::now(), AtomicBool::new(false));
     let cache = Cache::default();
@@ -239,7 +249,7 @@ struct Job<'a, 'm> {
     scratch: Scratch,
     cache: Cache,
     budget: MemoryBudget,
-    pool: rayon::ThreadPool,
+    pool: &'a ThreadPool,
     started: Instant,
     observe: &'a (dyn Fn(Event) + Sync),
     cancelled: &'a AtomicBool,

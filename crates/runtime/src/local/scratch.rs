@@ -1,7 +1,9 @@
 //! The files between tasks: in memory while they fit, and in a store's folder after that.
 
 use std::collections::BTreeMap;
+use std::fs::DirBuilder;
 use std::ops::RangeBounds;
+use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, OnceLock};
@@ -109,7 +111,11 @@ impl Scratch {
     }
 
     fn on_disk<T>(&self, act: impl FnOnce(&Folder) -> kestrel_store::Result<T>) -> Result<T> {
-        let disk = self.disk.get_or_init(|| Folder::open(&self.path));
+        let disk = self.disk.get_or_init(|| {
+            // If the job's folder is still to be made, it is private, since the temporary folder around it is shared.
+            DirBuilder::new().recursive(true).mode(0o700).create(self.path.with_file_name(""))?;
+            Folder::open(&self.path)
+        });
         disk.as_ref().map_err(Clone::clone).and_then(act).map_err(|error| self.explain(&error))
     }
 
