@@ -27,6 +27,12 @@ The command peaked at 532 MiB under a limit of 512, so its pieces were then made
 
 `fit_transform` had searched its own points as foreign queries. Those still cost five times as much as an index's own at 3 dimensions, probably because they start with no reach.
 
+## Verifying a radius
+
+Such a result has no digest, and a sample alone would seldom see one lost pair. But within one set every pair is listed from both ends, at the same distance.
+So `verify` adds a salted hash for one end and subtracts it for the other, which covers every row without a join. A pair that both ends lost, or one of a query, is found only by the sample.
+On three busy cores it took 1.1 s for 1,000 points, 16 s and 755 MiB for 1M × 3 with 15M pairs, and 2.7 s for 20k × 384.
+
 ## Small calls
 
 For 1,000 points of 384 dimensions, planning took 43 of 60 ms. A call from Python without scores now skips the plan if its points are few or wide, and fit.
@@ -39,7 +45,7 @@ It reads queries in batches, where the job had held 12 times a matrix of bytes. 
 | 1,000 queries on 1M × 3 | 12.4 | 4.0 | 1.7 | 0.42 | 1 |
 
 All three aims are missed, and no floor prevents them. Building the first index takes 4 ms on one thread, for a tree that the product then ignores.
-Every `knn` starts its threads anew, and spends 0.75 ms on a temporary folder. Scores still take four times the search at 3 dimensions (1.6 s against 0.38), as they are computed from stored rows.
+Every `knn` started its threads anew, and spent 0.75 ms on a temporary folder, [until those were cut](small-calls.md). Scores still take four times the search at 3 dimensions (1.6 s against 0.38), as they are computed from stored rows.
 
 ## Ordinary input
 
