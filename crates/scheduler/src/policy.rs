@@ -137,6 +137,8 @@ pub const RECOVERY_DISCOUNT: f64 = 0.25;
 /// Nodes that wait for others' sketches help with the search at home of only this last share of the regions. Chosen: on 100
 /// machines, a third of the regions otherwise got scouts for about one part each.
 pub const AWAITED_SHARE_MAX: f64 = 0.05;
+/// What the job gains when its last search at home ends a second sooner. Simulated; see `journal/four-hundred-machines.md`.
+pub const AWAITED_GAIN_SHARE: f64 = 0.3;
 /// The most helpers that are planned at once. Chosen, as ten for each region of a lost host.
 pub const THEFTS_PLANNED_MAX: usize = 64;
 /// Until a task of its stage has run, a state file is taken to be this share of the task's points: the main output

@@ -11,16 +11,13 @@ use crate::budget::Budget;
 use crate::cores::Loads;
 use crate::job::Job;
 use crate::policy::{
-    AWAITED_SHARE_MAX, FULL_PRICE_REGIONS, RECOVERY_DISCOUNT, RESERVE_PREMIUM, SETUP_PER_COPY, SLACK_SECONDS,
-    THEFTS_PLANNED_MAX, TIME_SHARE_PER_REPLICATION,
+    AWAITED_GAIN_SHARE, AWAITED_SHARE_MAX, FULL_PRICE_REGIONS, RECOVERY_DISCOUNT, RESERVE_PREMIUM,
+    SETUP_PER_COPY, SLACK_SECONDS, THEFTS_PLANNED_MAX, TIME_SHARE_PER_REPLICATION,
 };
 use crate::protocol::NodeId;
 use crate::regions::{Regions, helping_tasks, parts_of, returned_share, state_inputs, state_written};
 use crate::replicas::Replicas;
 use crate::scouts::has_scouts;
-
-/// What the job gains when its last search at home ends a second sooner. Simulated; see `journal/four-hundred-machines.md`.
-const AWAITED_GAIN_SHARE: f64 = 0.3;
 
 /// The parts of one region that have not begun, and who is expected to run them.
 #[derive(Default)]

@@ -9,9 +9,13 @@ use crate::model::Model;
 use crate::record::{Record, Scaling, read_report};
 use crate::replay::{Loss, Scenario, Summary, recorded_losses};
 
+fn recorded(name: &str) -> Report {
+    read_report(&Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("../../journal/runs/{name}.json.xz")))
+        .unwrap()
+}
+
 fn full_load() -> Report {
-    let path = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../journal/runs/1200m-400-machines.json.xz");
-    read_report(&path).unwrap()
+    recorded("1200m-400-machines")
 }
 
 /// The job with the first of its eight losses, which came as `match` ended.
@@ -73,4 +77,22 @@ fn with_room_for_scouts_its_machines_end_match_together_under_the_limit() {
     // Even work would end it at 711 s.
     let match_end = Summary::of(&job).stages[&Stage::Match].end;
     assert!(match_end < 1.2 * 711.0 && job.replication < 2.0, "{match_end} s, at {}", job.replication);
+}
+
+#[test]
+fn a_recorded_job_with_scouts_and_four_losses_takes_about_its_real_time_under_the_limit() {
+    let report = recorded("1200m-400-machines-four-lost");
+    let (model, losses) =
+        (Model::recorded(Record::new(&report, Scaling::NONE).unwrap()), recorded_losses(&report));
+    assert_eq!(losses.len(), 4);
+    let job = Scenario::of(losses).run(&model).ending.unwrap();
+    let [real, simulated] = [&report, &job].map(Summary::of);
+    // A part that only sifted leads must count for the work of its scout.
+    assert!((simulated.even_seconds / real.even_seconds - 1.0).abs() < 0.02);
+    assert!(
+        (0.85..1.0).contains(&(job.seconds / report.seconds)) && job.replication < 2.0,
+        "{} s, at {}",
+        job.seconds,
+        job.replication
+    );
 }
