@@ -355,6 +355,12 @@ impl Nodes {
         is_new
     }
 
+    /// Forgets every verdict of slowness that has not been repeated.
+    pub fn pardon_slow(&mut self) {
+        let once = self.all.iter_mut().filter(|node| node.slow.strikes == 1);
+        once.for_each(|node| node.slow = Penalty::default());
+    }
+
     /// For each host, every node that has been up there.
     pub fn hosts(&self) -> impl Iterator<Item = &[NodeId]> {
         self.residents.iter().map(Vec::as_slice)

@@ -159,6 +159,8 @@ pub const SETUP_PER_COPY: f64 = 1.5;
 /// A copy that takes this many times its estimate, and [`OPERATION_PATIENCE_SECONDS`] more, is not waited for.
 /// Chosen.
 pub const COPY_OVERDUE_FACTOR: f64 = 4.0;
+/// A node that takes this many times the usual time to get a second of its core would end a part later than its owner. Chosen.
+pub const HELPER_DRAG_MAX: f64 = 2.0;
 /// A node is not made a thief for this long after it was last thought slow. Chosen.
 pub const PROBATION_SECONDS: f64 = 60.0;
 /// How many times slower than usual a slow node is taken to be at the least. It is the least that gets a

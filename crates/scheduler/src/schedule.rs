@@ -19,8 +19,8 @@ use crate::nodes::Node;
 use crate::notice::{Departure, Notices};
 use crate::placement::{self, Placement, Start};
 use crate::policy::{
-    CRASH_SPELL_SECONDS, FAILURES_MAX, HANGS_MAX, LOST_FILE_SPELL_SECONDS, OWN_PAUSE_SECONDS,
-    PLANNING_INTERVAL_SECONDS, WARNED_BYTES_MIN,
+    CRASH_SPELL_SECONDS, DIP_SHARE, FAILURES_MAX, HANGS_MAX, LOST_FILE_SPELL_SECONDS, OWN_PAUSE_SECONDS,
+    PLANNING_INTERVAL_SECONDS, SLOW_SPELL_SECONDS, WARNED_BYTES_MIN,
 };
 use crate::progress::{self, Progress};
 use crate::protocol::{self, AttemptId, NodeId, Receipt, Unfinished};
@@ -701,6 +701,10 @@ impl Schedule {
             job.times.set_forecast(Arc::clone(&job.graph), &plan.region_seconds, &plan.region_later_seconds);
             job.stragglers.has_large_regions = job.graph.layout().is_divided();
             job.stragglers.forecast_seconds = plan.chosen.seconds;
+            // Round 0 judges by seconds. To pass a node over for that would give another two regions for minutes.
+            if job.is_divided() && DIP_SHARE * plan.chosen.seconds > SLOW_SPELL_SECONDS {
+                job.nodes.pardon_slow();
+            }
             self.regions.resize(job.graph.regions());
             self.planned_at = f64::NEG_INFINITY;
         }

@@ -11,8 +11,8 @@ use crate::budget::Budget;
 use crate::cores::Loads;
 use crate::job::Job;
 use crate::policy::{
-    AWAITED_GAIN_SHARE, AWAITED_SHARE_MAX, FULL_PRICE_REGIONS, RECOVERY_DISCOUNT, RESERVE_PREMIUM,
-    SETUP_PER_COPY, SLACK_SECONDS, THEFTS_PLANNED_MAX, TIME_SHARE_PER_REPLICATION,
+    AWAITED_GAIN_SHARE, AWAITED_SHARE_MAX, FULL_PRICE_REGIONS, HELPER_DRAG_MAX, RECOVERY_DISCOUNT,
+    RESERVE_PREMIUM, SETUP_PER_COPY, SLACK_SECONDS, THEFTS_PLANNED_MAX, TIME_SHARE_PER_REPLICATION,
 };
 use crate::protocol::NodeId;
 use crate::regions::{Regions, helping_tasks, parts_of, returned_share, state_inputs, state_written};
@@ -235,7 +235,7 @@ fn idle_nodes(job: &Job, regions: &Regions, replicas: &Replicas) -> Vec<NodeId> 
     }
     let is_idle =
         |node: &NodeId| !is_busy[*node as usize] && replicas.is_sound(*node) && !job.nodes.was_slow(*node);
-    job.nodes.ids().filter(is_idle).collect()
+    job.nodes.ids().filter(is_idle).filter(|node| job.stragglers.drag(*node) < HELPER_DRAG_MAX).collect()
 }
 
 /// Every node's work on parts with the teams as they are, and each region's backlog: in one `stage`, or in all.

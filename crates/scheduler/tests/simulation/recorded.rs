@@ -1,10 +1,12 @@
 //! The simulation against a real job on 400 separate machines.
 
+use std::collections::BTreeSet;
 use std::path::Path;
 
 use kestrel_scheduler::metrics::{Ending, Report};
 use kestrel_task::Stage;
 
+use crate::faults::{Fault, Trouble};
 use crate::model::Model;
 use crate::record::{Record, Scaling, read_report};
 use crate::replay::{Loss, Scenario, Summary, recorded_losses};
@@ -95,4 +97,15 @@ fn a_recorded_job_with_scouts_and_four_losses_takes_about_its_real_time_under_th
         job.seconds,
         job.replication
     );
+}
+
+#[test]
+fn nodes_that_were_slow_only_in_round_0_of_a_long_job_each_get_a_region() {
+    let scaling = Scaling { machines: Some(40), ..Scaling::NONE };
+    let model = Model::recorded(Record::new(&full_load(), scaling).unwrap());
+    let dips = [3, 4, 5].map(|node| Fault { trouble: Trouble::Slow, node, start: 0.0, end: 25.0 });
+    let report = Scenario::of(Vec::new()).world(&model).run(&dips).unwrap();
+    assert!(report.faults.iter().any(|fault| fault.what.starts_with("is slow")), "{:?}", report.faults);
+    let indexings = report.timeline.iter().filter(|span| span.task.stage == Stage::Index);
+    assert_eq!(BTreeSet::from_iter(indexings.map(|span| &span.node)).len(), model.regions as usize);
 }

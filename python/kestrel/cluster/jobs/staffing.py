@@ -13,6 +13,8 @@ from kestrel.runtime.failure_detector import FailureDetector, LiveNode
 
 #: In a cluster this large, the coordinator, a member of etcd or Ray's head is work enough for a core.
 NODES_FOR_A_WHOLE_CORE = 200
+#: Or in one of this many hosts. Among 100, a task beside etcd's leader took over twice as long.
+_HOSTS_FOR_A_WHOLE_CORE = 90
 #: A job that waits for workers begins once none has joined for the first of these times, and after the second in any case.
 #: A large cluster stretches both.
 _LULL_SECONDS, _WAIT_SECONDS_MAX = 5, 50
@@ -43,7 +45,7 @@ def wait_for_workers(detector: FailureDetector, period_scale: float, is_over: Ca
 
 def spared(context: Context, nodes: Collection[LiveNode]) -> set[str]:
     """The nodes that get no tasks, since a region that shared its core with the cluster's own work would end last."""
-    if len(context.config.nodes) < NODES_FOR_A_WHOLE_CORE:
+    if len(context.config.nodes) < NODES_FOR_A_WHOLE_CORE and len(context.config.hosts) < _HOSTS_FOR_A_WHOLE_CORE:
         return set()
     desired, head = context.etcd.txn(then=[Get(DESIRED_MEMBERS), Get(HEAD_KEY)], fast=True).reads
     hosts = {host for entry in desired for host in entry.value["hosts"]}
