@@ -296,7 +296,7 @@ impl Regions {
         }
         let is_open = |(region, team): &(u32, &Team)| match team.owner {
             Some(owner) if job.nodes.is_handing_over(owner) => false,
-            Some(owner) if replicas.is_sound(owner) => {
+            Some(owner) if replicas.can_keep(owner, *region) => {
                 team.is_scattered && is_misplaced(replicas, *region, team)
             }
             Some(owner) if job.is_worth_waiting_for(owner) => {
@@ -340,14 +340,15 @@ impl Regions {
             let kept = tasks().filter_map(|task| job.kept_for(task)).filter(|(node, _)| *node != new);
             let bytes = replicas.lacking_bytes(&files, new) + kept.map(|(_, bytes)| bytes).sum::<f64>();
             let mut step = Move { bytes, setup_seconds: job.times.copy_seconds(bytes), is_rebuild: false };
-            if let Some(old) = old.filter(|old| !replicas.is_sound(*old) && bytes > budget.room(true)) {
+            if let Some(old) = old.filter(|old| !replicas.can_keep(*old, region) && bytes > budget.room(true))
+            {
                 files.retain(|id| job.readable_holders(*id).eq([old]));
                 let bytes = bytes - replicas.lacking_bytes(&files, new) + budget.region_bytes(job);
                 if bytes < step.bytes {
                     step = Move { bytes, setup_seconds: seconds_done(job, region), is_rebuild: true };
                 }
             }
-            if old.is_none_or(|old| should_move(replicas, old, seconds, &step, budget)) {
+            if old.is_none_or(|old| should_move(replicas, (region, old), seconds, &step, budget)) {
                 budget.spend(step.bytes);
                 if let Some(old) = old.filter(|_| step.is_rebuild) {
                     abandoned.extend(state_of(job, region).map(|id| (id, old)));
@@ -413,15 +414,21 @@ fn is_misplaced(replicas: &Replicas, region: u32, team: &Team) -> bool {
 }
 
 /// Whether a region with `seconds` of work left should leave `owner` by this step.
-fn should_move(replicas: &Replicas, owner: NodeId, seconds: f64, step: &Move, budget: &Budget) -> bool {
+fn should_move(
+    replicas: &Replicas,
+    (region, owner): (u32, NodeId),
+    seconds: f64,
+    step: &Move,
+    budget: &Budget,
+) -> bool {
     let job = replicas.job;
-    if replicas.is_sound(owner) || job.is_past_waiting_for(owner) {
+    if replicas.can_keep(owner, region) || job.is_past_waiting_for(owner) {
         return true;
     }
     if !job.nodes.can_work(owner) {
         return !step.is_rebuild && budget.lets_leave(job, owner, step.bytes);
     }
-    let is_merely_slow = job.is_worth_waiting_for(owner) && !replicas.laggards.contains(&owner);
+    let is_merely_slow = job.is_worth_waiting_for(owner) && !replicas.lags(owner, region);
     // A copy comes from the slow owner, at its speed.
     let setup_seconds = step.setup_seconds * if step.is_rebuild { 1.0 } else { job.slowdown(owner) };
     let saved = seconds * job.slowdown(owner) - setup_seconds - seconds;

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use kestrel_task::{Class, FileId, Kind};
+use kestrel_task::{Class, FileId, Kind, TaskId};
 
 use crate::durability::{FileCopy, Operations};
 use crate::job::Job;
@@ -15,8 +15,8 @@ pub struct Replicas<'a> {
     arriving: BTreeSet<(FileId, NodeId)>,
     /// How many copies each node is sending.
     sending: BTreeMap<NodeId, u32>,
-    /// Nodes whose copies are overdue, though their sources are not slow.
-    pub laggards: BTreeSet<NodeId>,
+    /// Nodes whose copies are overdue, though their sources are not slow, with the regions of those files.
+    laggards: BTreeMap<NodeId, Vec<u32>>,
 }
 
 impl<'a> Replicas<'a> {
@@ -32,7 +32,9 @@ impl<'a> Replicas<'a> {
                 && job.now - start
                     > COPY_OVERDUE_FACTOR * f64::from(sending) * seconds + OPERATION_PATIENCE_SECONDS
             {
-                replicas.laggards.insert(copy.target);
+                let writer = job.graph.producer(copy.file.kind).expect("a task writes every state file");
+                let region = job.graph.region(TaskId { stage: writer.stage, index: copy.file.index });
+                replicas.laggards.entry(copy.target).or_default().extend(region);
             }
         }
         replicas
@@ -40,7 +42,18 @@ impl<'a> Replicas<'a> {
 
     /// Whether the node can be counted on to take copies and to run tasks.
     pub fn is_sound(&self, node: NodeId) -> bool {
-        self.job.is_fit(node) && !self.laggards.contains(&node)
+        self.job.is_fit(node) && !self.laggards.contains_key(&node)
+    }
+
+    /// Whether the node is overdue with a copy of this region's state.
+    pub fn lags(&self, node: NodeId, region: u32) -> bool {
+        self.laggards.get(&node).is_some_and(|regions| regions.contains(&region))
+    }
+
+    /// Whether the node can go on with a region that it owns. A late copy for another region is no reason to move this one:
+    /// the fault may well be its source's.
+    pub fn can_keep(&self, node: NodeId, region: u32) -> bool {
+        self.job.is_fit(node) && !self.lags(node, region)
     }
 
     fn has(&self, node: NodeId, file: FileId) -> bool {

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::path::Path;
 
 use kestrel_scheduler::metrics::{Ending, Report};
-use kestrel_task::Stage;
+use kestrel_task::{Kind, Stage};
 
 use crate::faults::{Fault, Trouble};
 use crate::model::Model;
@@ -108,4 +108,19 @@ fn nodes_that_were_slow_only_in_round_0_of_a_long_job_each_get_a_region() {
     assert!(report.faults.iter().any(|fault| fault.what.starts_with("is slow")), "{:?}", report.faults);
     let indexings = report.timeline.iter().filter(|span| span.task.stage == Stage::Index);
     assert_eq!(BTreeSet::from_iter(indexings.map(|span| &span.node)).len(), model.regions as usize);
+}
+
+#[test]
+fn a_scout_whose_copy_is_overdue_keeps_its_own_region() {
+    let scaling = Scaling { machines: Some(40), bytes: 0.3, has_true_forecast: true, ..Scaling::NONE };
+    let model = Model::recorded(Record::new(&full_load(), scaling).unwrap());
+    let run = |faults: &[Fault]| Scenario::of(Vec::new()).world(&model).run(faults).unwrap();
+    let start = Summary::of(&run(&[])).stages[&Stage::Refine].start;
+    let mut faults = vec![Fault { trouble: Trouble::Destroy, node: 39, start, end: f64::INFINITY }];
+    faults.extend((0..20).map(|node| Fault { trouble: Trouble::SlowDisk, node, start, end: start + 60.0 }));
+    let report = run(&faults);
+    assert!(report.kinds[&Kind::RematchLeads].replicated_bytes > 0);
+    assert_eq!(report.kinds[&Kind::Index].replicated_bytes, 0);
+    let indexings = report.timeline.iter().filter(|span| span.task.stage == Stage::Index);
+    assert_eq!(indexings.count(), model.regions as usize + 1);
 }
