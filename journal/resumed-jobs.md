@@ -53,4 +53,8 @@ Four nodes of one core, on a shared machine, with `--scores`. The job was cancel
 The digests were the calm ones. The floor is 0.2, so the 0.08 shows how much CPU time varied on that machine. The reports count 0 to 4 CPU s as redone.
 It was not measured on many machines.
 
+On eight nodes, a job of 1.6 s with `--priority high` took 1.8 s in the middle of a job of 25 s, which then ended at its calm replication of 1.26 in 1.28 times its calm time.
+With equal priorities it took 24 s. That is meant: to let small jobs pass by their size alone would let any analyst interrupt the night.
+`test_higher_jobs_run_at_once_and_the_lower_resumes_before_those_that_came_after_it` holds the order.
+
 **Tests.** `tests/cluster/jobs/test_resume.py`, and the promise check's seeds from 8,000,000,000.

@@ -33,4 +33,19 @@ To wait for those workers would cost time on every cluster that cannot grow, and
 If its workers double before it has routed 15% of its shards, it is planned again in a new folder, and what it had copied counts. Later workers take tasks and help under the plan that there is.
 It was tested by adding nodes by hand, and not with a real autoscaler.
 
+## Measured
+
+Eight workers on four cores of a shared machine, with `ledger`. The driver was killed at 80% of the calm job's time, and run again 5 s later. The CPU times are the reports', and each row is one run.
+
+| Points | Calm | Second run | Replication of both |
+|---|---|---|---|
+| 2 million | 22.7 s, 60 CPU s | 4.7 s, 6 CPU s | 1.26 |
+| 4 million | 59.0 s, 178 CPU s | 17.5 s, 34 CPU s | 1.22 |
+
+No task ran twice, since those that were running ended without a driver. The digests were the calm ones.
+
+**Cost.** Every job first waits for its keeper's process to start. That took 2 to 3 s on the overloaded machine, and was not measured on an idle one.
+
+**A wrong guess.** The first keeper refused at once any driver that came while it had one. Ray takes 2.1 s to report a killed owner, so a quick rerun started from nothing. A driver now waits 5 s for that news.
+
 **Tests.** `tests/lake/test_ray_resume.py`. The Ray promise check's killed drivers now resume.
