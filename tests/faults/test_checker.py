@@ -1,6 +1,9 @@
 """The checker, held against histories made by hand: it must catch each bad one, and pass each legal one."""
 
+import re
+import shutil
 import subprocess
+import sys
 from dataclasses import replace
 from pathlib import Path
 
@@ -107,9 +110,15 @@ def test_an_export_whose_ids_changed_their_type_is_malformed(tmp_path):
 
 
 @pytest.mark.parametrize("bug", BUGS)
-def test_a_planted_bug_still_fits_the_code(bug):
+def test_a_planted_bug_still_fits_the_code(bug, tmp_path):
+    """A patch that applies may still use a name that has gone. It would then plant a crash in place of its bug."""
     patch = Path(__file__).with_name("planted") / f"{bug}.patch"
-    subprocess.run(["git", "apply", "--check", patch], cwd=REPOSITORY, check=True)
+    for name in re.findall(r"^\+\+\+ b/(.+)", patch.read_text(), re.MULTILINE):
+        (tmp_path / name).parent.mkdir(parents=True, exist_ok=True)
+        shutil.copy(REPOSITORY / name, tmp_path / name)
+    undefined_names = [sys.executable, "-m", "ruff", "check", "--isolated", "--select=F821"]
+    for command in (["git", "init", "--quiet"], ["git", "apply", patch], undefined_names):
+        subprocess.run(command, cwd=tmp_path, check=True)
 
 
 def swap_a_tie(rows):
