@@ -36,12 +36,16 @@ def calm(shared_cluster) -> dict:
     return kestrel.connect(shared_cluster.file).run("cloud", job="calm").report
 
 
+def written_once(report: dict, kind: str) -> float:
+    """On a busy machine even a calm job may run a task twice, by a speculative attempt."""
+    writers = {"points": ["route"], "index": ["home", "index"]}[kind]
+    spans = [span for span in report["timeline"] if span["task"]["stage"] in writers]
+    tasks = [span["task"]["index"] for span in spans if span["ending"] in ("done", "lost")]
+    return report["kinds"][kind]["written_bytes"] * len(set(tasks)) / len(tasks)
+
+
 def points_read_once(report: dict) -> float:
-    """On a busy machine even a calm job may route a shard or read a region twice, by a speculative attempt."""
-    routes = [span for span in report["timeline"] if span["task"]["stage"] == "route"]
-    shards = [span["task"]["index"] for span in routes if span["ending"] in ("done", "lost")]
-    points = report["kinds"]["points"]
-    return min(points["read_bytes"], points["written_bytes"] * len(set(shards)) / len(shards))
+    return min(report["kinds"]["points"]["read_bytes"], written_once(report, "points"))
 
 
 def lose_host(cluster, host: str) -> None:
@@ -85,7 +89,7 @@ def test_losing_the_host_of_the_head_leaves_a_job_under_its_limit(
     # What was kept still counts. Another plan may pack the points a little better.
     assert report["kinds"]["points"]["read_bytes"] > 0.95 * points_read_once(calm)
     # So does what the lost attempts had written, and those that had written all are not run again.
-    assert report["kinds"][output]["written_bytes"] > 0.95 * points_read_once(calm)
+    assert report["kinds"][output]["written_bytes"] > 0.95 * written_once(calm, output)
     takeover = min(fault["time"] for fault in report["faults"] if "took" in fault["what"])
     done = [span for span in report["timeline"] if (span["task"]["stage"], span["ending"]) == (stage, "done")]
     early = [span for span in done if span["start"] < takeover]
