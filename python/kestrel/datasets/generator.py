@@ -20,7 +20,10 @@ SCHEMA = pa.schema({"id": pa.uint64(), "vector": pa.list_(pa.float32(), DIM)})
 
 
 class Generator(ABC):
-    """One seed's dataset. A range of rows depends only on the seed, so each machine can make its own."""
+    """One seed's dataset. A range of rows needs only the seed, so each machine can make its own.
+
+    The vectors' last bits depend on the processor and its threads, so compare digests only of jobs on the same files.
+    """
 
     def __init__(self, seed: int = 0):
         self._seed = seed
