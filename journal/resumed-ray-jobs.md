@@ -48,4 +48,12 @@ No task ran twice, since those that were running ended without a driver. The dig
 
 **A wrong guess.** The first keeper refused at once any driver that came while it had one. Ray takes 2.1 s to report a killed owner, so a quick rerun started from nothing. A driver now waits 5 s for that news.
 
+**Two bugs that the whole suite found.** Both looked like starvation, at a load of 190 on one machine, and neither was.
+
+- *The keeper lay on a random node.* A test found none on the driver's node, though its job ended with no fault, and Ray's logs there had keepers for only a few jobs.
+  Ray places an actor that asks for no resources at random, unless its affinity is hard. So the loss of one worker's node could end every worker.
+  The affinity is now hard, and a keeper that cannot be placed counts as dead. Asking for a token of memory would also have worked, but a worker may need all of its node's.
+- *A rival could take a new keeper.* Its name is listed before its process has started, so the second of two equal drivers could call it first, and the maker then failed with "Ray took this driver for dead".
+  A keeper now belongs to its maker from the start. Making another after each refusal would have been a loop with no bound.
+
 **Tests.** `tests/lake/test_ray_resume.py`. The Ray promise check's killed drivers now resume.

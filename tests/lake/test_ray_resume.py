@@ -53,6 +53,7 @@ def test_each_driver_goes_on_where_the_last_was_killed(sandbox, job, tmp_path):
     moments = ("task.route.end", "task.balance.start", "task.finish.start", "upload.before")
     workers = [kill_driver_at(sandbox, moment, *job) for moment in moments]
     assert workers == [workers[0]] * len(moments)
+    assert len(keepers(sandbox)) == 1, "the keeper is not on the driver's node"
     assert "resuming the job" in sandbox.run(*job).stderr
     report = exact_report(tmp_path / "out")
     resumed = max(fault["time"] for fault in report["faults"] if "resumed" in fault["what"])
@@ -98,6 +99,31 @@ def test_a_job_outlives_its_keeper(sandbox, job, tmp_path):
     sandbox.release()
     finish(driver)
     exact_report(tmp_path / "out")
+
+
+#: A driver whose new keeper is found by a rival before the driver itself has spoken to it.
+OVERTAKEN = """from kestrel.ray.head import connected
+from kestrel.ray.keeper import Keeper
+
+class Overtaken(Keeper):
+    def _take(self, seconds):
+        self.rival = Keeper(*job)
+        return super()._take(seconds)
+
+with connected("auto", 300) as head:
+    job = head, "output", "job", 300, 0
+    first = Overtaken(*job)
+    try:
+        first.remember(turn=0)
+        first.rival.remember(turn=0)
+    finally:
+        first.close()
+        first.rival.close()
+"""
+
+
+def test_a_rival_cannot_take_a_new_keeper_from_its_maker(sandbox, job):
+    sandbox.run(program=[sys.executable, "-c", OVERTAKEN])
 
 
 #: The command, for a job that seems to need six CPUs.

@@ -14,7 +14,7 @@ from typing import NamedTuple
 import pyarrow as pa
 import ray
 from ray.actor import ActorHandle
-from ray.exceptions import RayActorError
+from ray.exceptions import ActorUnschedulableError, RayActorError
 
 from kestrel import _native
 from kestrel.core.background import keep_running
@@ -157,7 +157,8 @@ class JobWorker(TaskRunner):
         """The keeper hears of the digest first, since what is made of these rows may outlive this worker and its driver."""
         data = self._config.input.load(shard)
         if (digest := self._config.input.digests.get(shard)) is not None:
-            with contextlib.suppress(RayActorError):  # Then no other driver will come.
+            # Without a keeper, no other driver will come.
+            with contextlib.suppress(RayActorError, ActorUnschedulableError):
                 ray.get(self._config.keeper.note_loaded.remote(shard, digest))
         return data
 

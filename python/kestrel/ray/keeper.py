@@ -15,7 +15,7 @@ from collections.abc import Iterator
 from typing import Any, NamedTuple
 
 import ray
-from ray.exceptions import RayActorError, RayError
+from ray.exceptions import ActorUnschedulableError, RayActorError, RayError
 from ray.util.scheduling_strategies import NodeAffinitySchedulingStrategy
 
 from kestrel.errors import UnavailableError
@@ -27,6 +27,8 @@ _HEAD_CHECK_SECONDS = 1.0
 _NEWS_SECONDS = 5.0
 #: A keeper answers its open calls before it ends, since Ray prints a warning in the driver for each that fails.
 _LAST_REPLIES_SECONDS = 1.0
+#: A new keeper waits at least this long for the driver that made it.
+_FIRST_CALL_SECONDS = 60.0
 
 
 class Estate(NamedTuple):
@@ -53,12 +55,13 @@ def new_worker(options: dict[str, Any]) -> Any:
 class JobKeeper:
     """The actor. Ray may deliver a call twice, so each is safe to repeat."""
 
-    def __init__(self, wait_seconds: float) -> None:
+    def __init__(self, maker: str, wait_seconds: float) -> None:
+        """It belongs to its maker from the start, since a rival can find its name and call first."""
         self._wait_seconds, self._estate = wait_seconds, Estate({}, {}, set(), 0.0)
-        self._driver: str | None = None
+        self._driver: str | None = maker
         self._zero: float | None = None
         self._ended = asyncio.Event()
-        self._vigil = asyncio.ensure_future(self._outlive(None))
+        self._vigil = asyncio.ensure_future(self._end_after(max(wait_seconds, _FIRST_CALL_SECONDS)))
 
     async def until_ended(self) -> None:
         """The result of this call belongs to its caller, so a wait for it fails when Ray finds that one dead."""
@@ -69,7 +72,7 @@ class JobKeeper:
         deadline = time.monotonic() + _NEWS_SECONDS
         while self._driver not in (None, driver) and time.monotonic() < deadline:
             await asyncio.sleep(0.05)
-        if self._driver is None:
+        if self._driver in (None, driver):
             self._vigil.cancel()
             self._driver, self._vigil = driver, asyncio.ensure_future(self._outlive(life[0]))
         self._zero = self._zero or time.monotonic() - seconds
@@ -107,12 +110,14 @@ class JobKeeper:
             asyncio.get_running_loop().call_later(_LAST_REPLIES_SECONDS, ray.kill, myself)
 
     async def _outlive(self, life: Any) -> None:
-        if life:
-            with contextlib.suppress(RayError):
-                await life
-            self._driver = None
-        await asyncio.sleep(self._wait_seconds)
-        await self.end(None)
+        with contextlib.suppress(RayError):
+            await life
+        self._driver = None
+        await self._end_after(self._wait_seconds)
+
+    async def _end_after(self, seconds: float) -> None:
+        await asyncio.sleep(seconds)
+        await self.end(self._driver)
 
 
 class Keeper:
@@ -127,7 +132,8 @@ class Keeper:
         for self.actor in _keepers(f"{output_key}-{job_key}-"):
             if self._take(seconds):
                 return
-        here = NodeAffinitySchedulingStrategy(ray.get_runtime_context().get_node_id(), soft=True)
+        # Under a soft affinity, Ray puts an actor that asks for no resources on a random node.
+        here = NodeAffinitySchedulingStrategy(ray.get_runtime_context().get_node_id(), soft=False)
         self.actor = (
             ray.remote(JobKeeper)
             .options(
@@ -139,7 +145,7 @@ class Keeper:
                 scheduling_strategy=here,
                 enable_task_events=False,
             )
-            .remote(wait_seconds)
+            .remote(self._id, wait_seconds)
         )
         self._take(seconds)
 
@@ -175,12 +181,12 @@ class Keeper:
         return estate is not None
 
     def _await(self, call: Any) -> Any:
-        """None if the keeper has died. Ray's calls never return without its head."""
+        """None if the keeper has died, or if its node takes no new actor. Ray's calls never return without its head."""
         while not ray.wait([call], timeout=_HEAD_CHECK_SECONDS)[0]:
             self._head.require()
         try:
             return ray.get(call)
-        except RayActorError:
+        except (RayActorError, ActorUnschedulableError):
             return None
 
 
