@@ -45,7 +45,10 @@ def wait_for_workers(detector: FailureDetector, period_scale: float, is_over: Ca
 
 def spared(context: Context, nodes: Collection[LiveNode]) -> set[str]:
     """The nodes that get no tasks, since a region that shared its core with the cluster's own work would end last."""
-    if len(context.config.nodes) < NODES_FOR_A_WHOLE_CORE and len(context.config.hosts) < _HOSTS_FOR_A_WHOLE_CORE:
+    if (
+        len(context.config.nodes) < NODES_FOR_A_WHOLE_CORE
+        and len(context.config.hosts) < _HOSTS_FOR_A_WHOLE_CORE
+    ):
         return set()
     desired, head = context.etcd.txn(then=[Get(DESIRED_MEMBERS), Get(HEAD_KEY)], fast=True).reads
     hosts = {host for entry in desired for host in entry.value["hosts"]}
