@@ -6,7 +6,7 @@ from collections.abc import Callable, Collection, Iterable, Mapping
 from typing import NamedTuple
 
 from kestrel.cluster import schema
-from kestrel.cluster.etcd import Clause, Created, Entry, Etcd, Get, Mirror
+from kestrel.cluster.etcd import Clause, Created, Entry, Etcd, Get, Mirror, Modified
 from kestrel.runtime.member import Member
 
 PREFIX = "members/"
@@ -78,11 +78,27 @@ def members(etcd: Etcd) -> dict[str, Member]:
 
 def stores(etcd: Etcd, nodes: Collection[str] | None = None) -> dict[str, Member]:
     """The same without their workers, and only those of `nodes` if given. All hosts may be asking etcd at once."""
+    return assemble(_records(etcd, nodes))
+
+
+def have_given_no_notice(etcd: Etcd, holders: Collection[Member]) -> list[Clause]:
+    """Holds while `is_unchanged` does for each of them, and until one gives notice."""
+    # A join that was sent twice has modified its record too.
+    quiet = {
+        (entry.key, entry.created): entry.modified
+        for entry in _records(etcd, {member.name for member in holders})
+        if not entry.value.get("notice_seconds")
+    }
+    joins = {(NODES + member.name, member.incarnation) for member in holders}
+    return [Modified(key, quiet.get((key, joined), joined)) for key, joined in joins]
+
+
+def _records(etcd: Etcd, nodes: Collection[str] | None) -> list[Entry]:
     if nodes is not None and len(nodes) <= _NAMED_MAX:
         reads = etcd.txn(then=[Get(NODES + node) for node in nodes], fast=True).reads
-        return assemble(entry for found in reads for entry in found)
-    everyone = assemble(etcd.list(NODES, fast=True))
-    return {name: member for name, member in everyone.items() if nodes is None or name in nodes}
+        return [entry for found in reads for entry in found]
+    everyone = etcd.list(NODES, fast=True)
+    return [entry for entry in everyone if nodes is None or entry.key.removeprefix(NODES) in nodes]
 
 
 def assemble_failing(entries: Iterable[Entry]) -> dict[str, FailingNode]:

@@ -2,9 +2,12 @@
 
 import os
 import signal
+import time
 
 import pytest
 from kestrel.cluster import membership
+from kestrel.cluster.catalog import keys
+from kestrel.cluster.catalog.manifest import Manifest
 from kestrel.cluster.processes import ProcessRegistry
 from kestrel.cluster.storage import upload
 
@@ -114,6 +117,49 @@ def test_a_host_hands_over_its_last_copies(rig):
     assert have_ended(signal_hosts(rig, signal.SIGTERM, rig.config.nodes[second].host))
     heirs = set(rig.listed("batch")[name]) - set(pair)
     assert heirs and all(name in rig.on_disk(heir) for heir in heirs)
+
+
+def give_notice(rig, *nodes: str) -> list:
+    """Returns their supervisors, once the nodes have had time to look for their last copies."""
+    leaving = signal_hosts(rig, signal.SIGTERM, *(rig.config.nodes[node].host for node in nodes))
+    rig.until(lambda: all(membership.members(rig.etcd)[node].notice_seconds for node in nodes))
+    time.sleep(2)
+    return leaving
+
+
+def test_two_hosts_hand_over_a_result_that_commits_after_their_notice(rig):
+    rig.arm("commit.after_last_look")
+    rig.kestrel("run", "cards", "--job=late", "--regions=30", "--detach")
+    held, folder = rig.caught("commit.after_last_look"), rig.etcd.get("jobs/late").value["folder"]
+    holders, leader = {}, rig.etcd.get("coordinator").value["node"]
+    for node in rig.config.nodes:
+        for path in rig.path(node, folder).glob("*.parquet"):
+            holders.setdefault(path.name, set()).add(node)
+    # The coordinator and two members of etcd must stay.
+    pair = next(n for n in holders.values() if len(n) == 2 and leader not in n and max(n) > "node2")
+    leaving = give_notice(rig, *pair)
+    held.unlink()
+    assert have_ended(leaving)
+    listed = rig.until(lambda: rig.listed(folder))
+    assert not [name for name, nodes in listed.items() if set(nodes) <= pair]
+
+
+def test_no_batch_is_acknowledged_on_a_host_that_gave_notice_during_its_ingest(rig):
+    # A host stays for as long as a job neither releases it nor ends.
+    rig.arm("commit.before")
+    rig.kestrel("run", "cards", "--job=slow", "--detach")
+    commit = rig.caught("commit.before")
+    rig.arm("ingest.before_record")
+    client = rig.cluster.popen("ingest", "new", rig.parquet(1000))
+    record, leader = rig.caught("ingest.before_record"), rig.etcd.get("coordinator").value["node"]
+    node = max(n for n in rig.config.nodes if n != leader and any(rig.path(n).glob("batch-new-*/shard-*")))
+    leaving = give_notice(rig, node)
+    record.unlink()
+    client.communicate(timeout=PATIENCE_SECONDS)
+    (manifest,) = rig.etcd.list(keys.MANIFESTS + "batch-new-")
+    commit.unlink()
+    assert have_ended(leaving) and client.returncode == 0
+    assert not [file for file in Manifest.decode(manifest.value).files if node in file.nodes]
 
 
 def test_a_stop_of_all_hosts_waits_for_no_job_and_nor_does_an_interrupt(rig, points):

@@ -32,10 +32,11 @@ def hand_over(context: Context) -> None:
         return
     jobs, served = running_jobs(etcd), None
     while not context.stop.wait(_LOOK_SECONDS) and (staying := _staying(context)):
-        if served != staying.keys() and _send_last_copies(context, staying):
-            served = staying.keys()
-        are_done = (has_released(etcd, job, node, revision) or _has_stopped(etcd, job) for job in jobs)
-        if served == staying.keys() and all(are_done):
+        is_free = all(has_released(etcd, job, node, revision) or _has_stopped(etcd, job) for job in jobs)
+        # It looks once more at the end, since a job may have committed files here meanwhile.
+        if is_free or served != staying.keys():
+            served = staying.keys() if _send_last_copies(context, staying) else None
+        if is_free and served:
             for job in jobs:
                 _send_receipts(context, job.folder, staying)
             log.info("%s has handed over, and leaves", node)

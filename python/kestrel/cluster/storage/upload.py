@@ -17,7 +17,7 @@ from kestrel.cluster.config import Config
 from kestrel.cluster.errors import Rejected
 from kestrel.cluster.etcd import Clause, Entry, Etcd, Get, Session
 from kestrel.cluster.failures import explain
-from kestrel.cluster.membership import NODES_ASKED_AT_ONCE, is_unchanged
+from kestrel.cluster.membership import NODES_ASKED_AT_ONCE
 from kestrel.cluster.redundancy import Redundancy
 from kestrel.cluster.storage.placement import Ring
 from kestrel.core.parallel import in_parallel
@@ -111,9 +111,12 @@ class Upload:
         return all(self._named(file) in shown[m] for file, members in stored for m in members if m in shown)
 
     def holders_stay(self) -> list[Clause]:
-        """Holds until a holder leaves. Nothing repairs these files yet, so a client that slept before
-        its record could otherwise acknowledge copies that are long gone."""
-        return list({is_unchanged(member) for shard in self._stored.values() for member in shard.members})
+        """Holds until a holder leaves or gives notice. Nothing repairs or hands over these files yet, so a client
+        that slept before its record could otherwise acknowledge copies that are long gone."""
+        return membership.have_given_no_notice(self._etcd, self._holders())
+
+    def _holders(self) -> set[Member]:
+        return {member for shard in self._stored.values() for member in shard.members}
 
     def _settled_takers(self) -> tuple[dict[str, Member], Redundancy]:
         """After an outage of etcd all nodes join again, and the first few would be given every client's shards."""
@@ -166,10 +169,10 @@ class Upload:
         return file.path(self.folder), file.checksum
 
     def _shown(self, leaving: Iterable[str] = ()) -> dict[Member, set[tuple[str, str]]]:
-        """What each holder has now, of those that have stayed and are not `leaving`."""
-        holders = {member for shard in self._stored.values() for member in shard.members}
-        members = membership.stores(self._etcd, {member.name for member in holders}.difference(leaving))
-        holders = [member for member in holders if membership.has_stayed(member, members)]
+        """What each holder has now, of those that have stayed, have given no notice, and are not `leaving`."""
+        members = membership.stores(self._etcd, {m.name for m in self._holders()}.difference(leaving))
+        staying = {name: member for name, member in members.items() if not member.notice_seconds}
+        holders = [member for member in self._holders() if membership.has_stayed(member, staying)]
         return dict(zip(holders, in_parallel(self._files_on, holders, NODES_ASKED_AT_ONCE), strict=True))
 
     def _files_on(self, member: Member) -> set[tuple[str, str]]:
