@@ -172,6 +172,7 @@ These five are one story, in this order. All ran `cards`, with the earlier excha
 | [promise-check](promise-check.md) | How are the promises tested? | With real disks, small jobs, failpoints and scripted faults. | Yes. |
 | [promise-check-after-one-format](promise-check-after-one-format.md) | Do the promises hold after the migration and the uncached scrub? | No wrong row and no loss. `status` gave up too soon on a stuck member. | For the commits that it names. |
 | [promise-check-with-racks](promise-check-with-racks.md) | Do the promises hold with racks, three copies and scouts? | No wrong row and no loss. `--if-changed` could skip points, and a lost stand-in failed a job. | For the commits that it names. |
+| [promise-check-with-notice](promise-check-with-notice.md) | Do the promises hold with notice, priorities and resumed jobs? | No wrong row. Two hosts could leave with both copies of a file that was confirmed after their notice, which is mended. | For the commits that it names. |
 | [earlier-promise-checks](earlier-promise-checks.md) | What did earlier runs of that check find? | Their seeds, faults and counts. | For the commits that it names. |
 | [bugs](bugs.md) | What did the fault tests find? | Each bug, its cause, and the test that holds it. | Yes. |
 | [cost-of-the-fixes](cost-of-the-fixes.md) | What did the fixes after `6ea3dbd` cost? | `ingest` takes twice as long, and a job no longer. | For the commits that it names. |
