@@ -40,3 +40,5 @@ A heartbeat key in place of checks would still send each client a packet.
 A real client then asks half the nodes, which the stand-ins cannot answer, so we do not know whether real ingests would fail there.
 Ingests whose rows have keys or no ids each compare that no other batch was added meanwhile, so hundreds at once repeat their last step many times (`--keys`; not measured).
 Before etcd had a second voter, every waiting node asked it four times a second. [A later entry](one-core-control-hosts.md) takes up that and the census.
+
+**Later,** 400 machines of one core [started, ingested and ran a job](four-hundred-machines.md#the-second-400) with this design.

@@ -63,3 +63,5 @@ Among 200 hosts or more, a dead process is noticed after up to 1.2 s in place of
 Hosts take up to 12 s to hear of a restore. Up to 33 hosts, no period changes.
 
 **Still open.** None of this has run on separate machines, and the backoff was not tried with 400 real nodes. The limit of 64 actors was chosen, and not measured.
+
+**Later,** 400 machines of one core [started, ingested and ran a job](four-hundred-machines.md#the-second-400) with this design.
