@@ -95,3 +95,7 @@ The even time is thus 260 s, and the job took **2.43 times that,** where the aim
 **Its digest is `0dfe61a4b4c3bc607acbc77b4eb6ae73`, and not the recorded one. We have not found why.** We asked for the bits of AVX2, and one slice made so equals that of a real AVX2 machine, as does the bot's longest k-distance.
 The recorded run kept no checksums of its input, so some of its machines may have made other bits; the count of threads changes them too. `verify` samples only 6,000 lists, so it cannot rule out a rare lost neighbour in either run.
 To settle it, run 08b52fe and today's code on one ingested full load. On one core, `OPENBLAS_CORETYPE=SkylakeX` gives the first 400's input, whose digest is `580da21950ce5e29ce94d67f9741f1f9`.
+
+**A second job, on that input, gave that digest: 859 s at 1.938, through nine lost machines** (`1200m-400-machines-nine-lost.txt`; we fetched a moment too soon, and have only this summary of its report). So the changes since cd68bf7 alter no row of it, and only the comparison with 08b52fe is open.
+Eight machines were frozen at moments drawn from the first ten minutes, and one died unbidden. Six of the nine came after `match`, and their rebuilds followed each other for about 260 s.
+That is 3.3 times the even time, where the aim is 2.0. `verify` was not run on it.
