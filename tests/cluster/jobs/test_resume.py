@@ -247,7 +247,13 @@ def test_kept_files_give_way_when_a_disk_is_short(rig, tmp_path):
         folder = cancelled_at(rig, "bulky", "finish")
         rig.wait_for_a_collection("node2")
         assert rig.path("node2", folder).exists()
-        (disk / "filler").write_bytes(bytes(shutil.disk_usage(disk).free - (256 << 10)))
+
+        def fill() -> bool:
+            """The node may write between the measuring and the filling."""
+            size = shutil.disk_usage(disk).free - (256 << 10)
+            return subprocess.call(["fallocate", "--length", str(size), disk / "filler"]) == 0
+
+        rig.until(fill)
         rig.until(lambda: folder not in rig.folders_on_disks())
         (disk / "filler").unlink()
         finish(rig, "bulky")
