@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Plots undisturbed jobs with the same points on each node: scaling.py journal/scaling.csv OUT.svg
+"""Plots undisturbed jobs with the same points on each node: scaling.py journal/measurements/scaling.csv OUT.svg
 
 Each row of the table is one `fleet.py job`. Needs matplotlib.
 """

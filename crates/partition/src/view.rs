@@ -36,7 +36,7 @@ const VIOLATION_MIN: f64 = 0.03;
 /// When they do, a region is named needlessly: about one in a million.
 const GROWTH_MAX: f64 = 8.0;
 /// A query with a radius of its own leans only on the faces of pivots whose bisectors lie within this share of that radius,
-/// or within the second share of the ball's. Leaving a face out can only weaken a bound. See `journal/owner-stages.md`.
+/// or within the second share of the ball's. Leaving a face out can only weaken a bound. See `journal/designs/owner-stages.md`.
 const FACE_OWN_RADII_MAX: f64 = 0.7;
 const FACE_RADII_MAX: f64 = 0.35;
 

@@ -92,7 +92,7 @@ pub fn task_memory(spec: &JobSpec) -> f64 {
     TASK_MEMORY_SHARE * spec.worker_memory_bytes as f64
 }
 
-/// The peak memory of a segment's tasks for each of its points. `journal/memory.md` holds it against each stage.
+/// The peak memory of a segment's tasks for each of its points. `journal/designs/memory.md` holds it against each stage.
 ///
 /// The first sum is the index with its tables, what a receiver has in hand or what other regions have found, and one part's
 /// lists. The second is the search of other segments, if nearly all of a part's neighbours lie there.

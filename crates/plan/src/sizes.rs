@@ -43,7 +43,7 @@ pub fn segments_min(spec: &JobSpec) -> u32 {
 }
 
 /// One worker needs only one region. But small ones reuse memory, and overlap each other's serial
-/// steps, which is worth their planning once there would be several. See `journal/one-process.md`.
+/// steps, which is worth their planning once there would be several. See `journal/designs/one-process.md`.
 fn small_regions(spec: &JobSpec) -> u32 {
     let count = spec.points.div_ceil(SMALL_REGION_POINTS).min(64) as u32;
     if count >= 8 { count } else { 1 }

@@ -1,7 +1,7 @@
 //! The planner's numbers. They change bytes and time, never an answer.
 //!
 //! Each says what it is, its unit, and where it came from. A *load* is measured in regions: a load of 1 fills one.
-//! `journal/one-region-for-each-node.md` has the measurements that are cited as "the journal".
+//! `journal/designs/one-region-for-each-node.md` has the measurements that are cited as "the journal".
 
 // The sample.
 
@@ -30,7 +30,7 @@ pub fn rows_at_a_time(dim: usize) -> usize {
 pub const POINTS_PER_PROBE: usize = 2048;
 /// The fewest probes, where the sample has them to spare.
 pub const PROBES_MIN: usize = 256;
-/// The most probes. They count a job's sketches with a standard error of 1 to 3% (`journal/forecast.md`).
+/// The most probes. They count a job's sketches with a standard error of 1 to 3% (`journal/designs/forecast.md`).
 pub const PROBES_MAX: usize = 4096;
 /// The share of a task's memory that the probes' lists may fill. `plan` holds them up to three times while it reads them.
 pub const LISTS_MEMORY_SHARE: f64 = 0.25;
@@ -78,7 +78,7 @@ pub const HALF_TRUSTED_PROBES: f64 = 256.0;
 /// The most parts in one diagram. Routing scores each point against every pivot, about 0.6 µs for a thousand.
 pub const DIAGRAM_PARTS_MAX: usize = 1536;
 /// The same for regions of [`PART_POINTS`] or more, for which a second level would cost far more in sketches than it
-/// saves in planning and routing (`journal/bug-many-regions-left-empty.md`).
+/// saves in planning and routing (`journal/bugs/many-regions-left-empty.md`).
 pub const LARGE_DIAGRAM_PARTS_MAX: usize = 4096;
 /// The bytes that a task must have for such a diagram, whose tables of pairs of parts take up to an eighth of this.
 pub const LARGE_DIAGRAM_MEMORY_MIN: f64 = 1.1e9;
@@ -99,7 +99,7 @@ pub const REFINED_SAMPLE_PER_PART_MIN: usize = 150;
 /// The share of the time spent on a cloud's crossings that may go to refining its faces, which saves about 8% of it.
 pub const REFINING_TIME_SHARE: f64 = 0.08;
 /// The least share of the work after the home search that is charged to a region's own crossings. A region that has a host
-/// to itself is charged all of it. That sends 2% more sketches, which regions that share their cores need not (`journal/equal-work.md`).
+/// to itself is charged all of it. That sends 2% more sketches, which regions that share their cores need not (`journal/designs/equal-work.md`).
 pub const CROSSING_WORK_SHARE_MIN: f64 = 0.3;
 /// A part of a refined diagram is cut again only if its load is above this.
 pub const REFINED_LOAD_MAX: f64 = 1.6;
@@ -111,7 +111,7 @@ pub const CORE_LOAD_MIN: f64 = 0.4;
 // Forecasting.
 
 /// A point's remote queries for each halving of its cloud, if its radius equals the cloud's greatest standard deviation
-/// (`journal/full-load-plan.md`). It only shares out the remote queries that the probes measure.
+/// (`journal/measurements/full-load-plan.md`). It only shares out the remote queries that the probes measure.
 pub const CUT_REMOTE_QUERIES: f64 = 0.9;
 /// The remote queries of a point in a whole cluster, which has outliers, and neighbours that the sample missed.
 pub const STRAY_REMOTE_QUERIES: f64 = 0.06;
@@ -136,13 +136,13 @@ pub const STOLEN_STRAGGLER_RATIO: f64 = 1.15;
 // The exchange's own numbers, which the forecast must share.
 
 /// A search examines about as many candidates as lie within this many radii of its point. From 2 to 3 did about as
-/// well (`journal/balance.md`).
+/// well (`journal/designs/balance.md`).
 pub const SEARCHED_RADII: f64 = 2.4;
 /// The coarsest sketch's typical error is between half of this share of its radius and all of it.
 pub const SKETCH_ERROR_MAX: f64 = 0.22;
-/// The same for a sketch of the mean size. Those near a border are finer (`journal/sketch-precision.md`).
+/// The same for a sketch of the mean size. Those near a border are finer (`journal/designs/sketch-precision.md`).
 pub const SKETCH_ERROR_USUAL: f64 = 0.095;
-/// The bytes of sketches that are coded along a spanning tree, as a share of those in any other order (`journal/spanning-trees.md`).
+/// The bytes of sketches that are coded along a spanning tree, as a share of those in any other order (`journal/designs/spanning-trees.md`).
 pub const SKETCH_TREE_SHARE: f64 = 0.92;
 /// The longest support radius follows this quantile of the radii near its border. At 0.9 the exchange sends 4% more.
 pub const SUPPORT_RADIUS_QUANTILE: f64 = 0.97;
@@ -153,7 +153,7 @@ pub const SUPPORT_RADIUS_QUANTILE: f64 = 0.97;
 pub const REGIONS_PER_WORKER_MAX: u32 = 4;
 /// The points below which a region costs more in messages and tasks than it saves.
 pub const REGION_POINTS_MIN: u64 = 8192;
-/// The points at which one process searches a region fastest (`journal/one-process.md`).
+/// The points at which one process searches a region fastest (`journal/designs/one-process.md`).
 pub const SMALL_REGION_POINTS: u64 = 1 << 18;
 /// One process takes small regions only if their boundaries add less than this share of the work.
 pub const SMALL_REGIONS_BOUNDARY_SHARE_MAX: f64 = 0.03;
@@ -165,14 +165,14 @@ pub const PART_POINTS: f64 = 100_000.0;
 pub const PARTED_REGIONS_PER_WORKER_MAX: u32 = 2;
 /// The most parts in a region. Each is a task for the coordinator to schedule.
 pub const PARTS_MAX: u32 = 16;
-/// Beyond this many segments in a region, more regions are faster, if the limit allows them (`journal/forecast.md`).
+/// Beyond this many segments in a region, more regions are faster, if the limit allows them (`journal/designs/forecast.md`).
 pub const SEGMENTS_CHEAP_MAX: u32 = 4;
 /// Segments are sized to fit memory in this many parts. Every part reads every segment: on `ledger` in four segments,
 /// 16 parts took a third more time than two.
 pub const PARTS_FOR_MEMORY: u32 = 4;
 /// The most segments in a region. Each of its tasks reads them all, so its reading grows as their square.
 pub const SEGMENTS_MAX: u32 = 64;
-/// The copies of each lost region's index that let other nodes share its search (`journal/stealing.md`).
+/// The copies of each lost region's index that let other nodes share its search (`journal/designs/stealing.md`).
 pub const LOST_INDEX_COPIES: f64 = 2.0;
 /// Those copies only save time, so they get room for at most this share of the regions. It is also the most by which
 /// a host is taken to exceed its share of the bytes, and the loss that a plan allows for if it cannot for a whole host.
@@ -182,9 +182,9 @@ pub const LOST_HOSTS_SHARE: f64 = 0.02;
 /// The bytes that rebuild a region of each host after the first, over the region's share of the input: its files again,
 /// and the copies that a dozen helpers work from. An estimate.
 pub const REBUILT_REGION_COPIES: f64 = 5.0;
-/// The error of a forecast's bytes at borders that more probes would not cure, as a share of them (`journal/forecast.md`).
+/// The error of a forecast's bytes at borders that more probes would not cure, as a share of them (`journal/designs/forecast.md`).
 pub const BORDER_BYTES_ERROR: f64 = 0.04;
-/// From this many nodes on, one is worth leaving without a region, if each is a host (`journal/stealing.md`).
+/// From this many nodes on, one is worth leaving without a region, if each is a host (`journal/designs/stealing.md`).
 pub const SPARE_NODE_WORKERS_MIN: u32 = 32;
 /// Bytes are spent on speed only up to this share of the limit. The rest is for spare copies and lost hosts.
 pub const DIRECT_LIMIT_SHARE: f64 = 0.725;
@@ -193,7 +193,7 @@ pub const DIRECT_LIMIT_SHARE: f64 = 0.725;
 pub const RETRY_SLOWDOWN_MAX: f64 = 3.0;
 pub const RETRY_DELAY_SECONDS: f64 = 120.0;
 /// The share of a direct exchange's replication that is saved by sizing a cluster's pieces by their home search alone
-/// (`journal/direct-exchange.md`).
+/// (`journal/designs/direct-exchange.md`).
 pub const LARGE_PIECES_SAVING: f64 = 0.04;
 /// How fast that replication falls with the region count: 10% fewer regions copy about 2.8% less (the same source).
 pub const DIRECT_REPLICATION_ELASTICITY: f64 = 0.28;
@@ -319,7 +319,7 @@ pub mod descent {
     /// A face this many radii from a row no longer counts. At 1 there were 3% more bytes, and at 2.5 as many.
     pub const KERNEL_RADII: f32 = 1.75;
     /// The work that one unit of the smooth count causes, in points' work at home. Smooth clouds do best with less
-    /// than this, and lumpy ones with up to 0.9 (`journal/equal-work.md`).
+    /// than this, and lumpy ones with up to 0.9 (`journal/designs/equal-work.md`).
     pub const CROSSING_COST: f64 = 0.55;
     /// The rounds in which parts that fill their memory hand work to the others.
     pub const FILLING_ROUNDS: usize = 3;
@@ -344,7 +344,7 @@ pub mod descent {
 
 /// What the exchange sends, as shares of what the probes count. A pair of neighbours meets at only one of its ends, and
 /// which one depends on radii that no probe knows. Two figures are a base, and a slope for the share of pairs that are
-/// one-way. They were counted in real jobs on the shapes of `bench/forecast_shapes.py` (`journal/forecast.md`).
+/// one-way. They were counted in real jobs on the shapes of `bench/forecast_shapes.py` (`journal/designs/forecast.md`).
 pub mod shares {
     /// Sketches that survive the first pass, for each other region with a point within a probe's home radius.
     pub const SURVIVORS: [f64; 2] = [0.74, 0.64];
@@ -433,7 +433,7 @@ pub mod prices {
     pub const RESULT_BYTES_PER_NEIGHBOUR: f64 = 6.5;
     /// The direct exchange's time, as a share of the sketch exchange's.
     pub const DIRECT_TIME_SHARE: f64 = 0.67;
-    /// A region of 2ⁿ segments takes longer by n² times this share (`journal/forecast.md`).
+    /// A region of 2ⁿ segments takes longer by n² times this share (`journal/designs/forecast.md`).
     pub const SEGMENTS_TIME_SHARE: f64 = 0.05;
     /// Seconds for each pair of a point's neighbours, which matters only if k is in the hundreds.
     pub const HOME_SECONDS_PER_NEIGHBOUR_PAIR: f64 = 0.1e-9;

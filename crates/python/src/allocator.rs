@@ -1,7 +1,7 @@
 //! When freed memory goes back to the system.
 //!
 //! Keeping it saves up to a tenth of the CPU time, since fresh pages must be faulted in and zeroed. But it can double
-//! the resident size, so it is kept only while memory is plentiful. See `journal/memory.md`.
+//! the resident size, so it is kept only while memory is plentiful. See `journal/designs/memory.md`.
 
 use std::ffi::c_long;
 use std::sync::atomic::AtomicIsize;

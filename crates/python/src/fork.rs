@@ -1,5 +1,5 @@
 //! What lets a process fork while its other threads are in the engine. The child has none of them, so it must never
-//! wait for something that one of them had begun. See `journal/bug-forked-beside-a-job.md`.
+//! wait for something that one of them had begun. See `journal/bugs/forked-beside-a-job.md`.
 #![allow(unsafe_code)]
 
 use std::alloc::{GlobalAlloc, Layout, System};

@@ -16,7 +16,7 @@ use crate::protocol::{Assignment, AttemptId, NodeId, Shard, Source};
 use crate::scouts::leads;
 
 /// A node is spared a result's second copy if it has taken this many times as long over its own points as another that
-/// would do as well, and so many seconds more. Fitted to four recorded jobs (`journal/owner-stages.md`); the seconds are chosen.
+/// would do as well, and so many seconds more. Fitted to four recorded jobs (`journal/designs/owner-stages.md`); the seconds are chosen.
 const SPARED_MIRROR_FACTOR: f64 = 1.4;
 const SPARED_MIRROR_SECONDS_MIN: f64 = 3.0;
 

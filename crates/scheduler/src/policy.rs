@@ -12,7 +12,7 @@ pub const SLOTS: u32 = 2;
 /// for cells, repeats and ids. Counted from the code.
 pub const SHARD_COPIES_IN_MEMORY: u64 = 4;
 /// How long a redo holds out for an idle node. Late in a job one turns up in milliseconds, whereas a
-/// second slot may be behind the longest task of the stage. Chosen; see `journal/recovery.md`.
+/// second slot may be behind the longest task of the stage. Chosen; see `journal/designs/recovery.md`.
 pub const REDO_PATIENCE_SECONDS: f64 = 0.1;
 /// How long a redo waits for a node that has its shard, as the network is busiest just after a loss. Chosen.
 pub const SHARD_PATIENCE_SECONDS: f64 = 0.6;
@@ -41,7 +41,7 @@ pub const BROADCAST_PATIENCE_SECONDS: f64 = 0.5;
 /// What even a task with nothing to do may take. Chosen.
 pub const DISPATCH_SECONDS: f64 = 0.01;
 /// Until stages have been timed, those that are cut into parts are taken to be this share of their rounds'
-/// forecast. Measured; see `journal/stealing.md`.
+/// forecast. Measured; see `journal/designs/stealing.md`.
 pub const SEARCH_SHARE: f64 = 0.8;
 /// A stage of scoring gets this share of another light stage's forecast. Measured: on connected data the five
 /// of them together took about as long as `finish` alone.
@@ -53,7 +53,7 @@ pub const FAMILY_DOUBT_STAGES: f64 = 2.0;
 /// 0.46 to 0.72 for `match`.
 pub const SHORTENED_REDO_SHARE: f64 = 0.5;
 /// Until some have been timed, a part that has leads is taken to need this share of its time. Measured; see
-/// `journal/light-copies.md`.
+/// `journal/designs/light-copies.md`.
 pub const SIFTING_SHARE: f64 = 0.08;
 /// An attempt that has outrun its estimate is taken to need this share of its time so far again. Chosen.
 pub const OVERRUN_SHARE: f64 = 0.25;
@@ -72,7 +72,7 @@ pub const PACE_SHARE: f64 = 0.6;
 // Lending cores.
 
 /// The share of a part's work that more threads do not speed up, and the same for a region's other tasks. Measured
-/// roughly; see `journal/lending-cores.md`.
+/// roughly; see `journal/designs/lending-cores.md`.
 pub const SERIAL_SHARE: f64 = 0.15;
 pub const SERIAL_SHARE_UNDIVIDED: f64 = 0.5;
 /// The most nodes whose cores one node borrows. Beyond this, its serial work leaves little to gain. Chosen.
@@ -89,7 +89,7 @@ pub const LEND_SECONDS_MIN: f64 = 0.1;
 // The limit on replication.
 
 /// The bytes that are still unwritten may be wrong by these shares: at first, once the first pass has been counted, and
-/// once it has been sent. Measured; see `journal/scouts.md`.
+/// once it has been sent. Measured; see `journal/designs/scouts.md`.
 pub const UNWRITTEN_MARGINS: [f64; 3] = [0.2, 0.15, 0.08];
 /// The least margin, as a share of all bytes. Chosen, to cover the small files that the forecast does not list.
 pub const FORECAST_MARGIN_MIN: f64 = 0.01;
@@ -103,7 +103,7 @@ pub const COPIED_SHARE_MAX: f64 = 0.05;
 pub const RESERVE_REPLICATION: f64 = 0.1;
 /// The share of its hosts whose loss a job should have room for. Chosen: 8 of 400 machines were lost in one real job.
 pub const LOST_HOSTS_SHARE: f64 = 0.02;
-/// Rebuilding a region on a dozen scouts costs this many times its input. Simulated; see `journal/scouts.md`.
+/// Rebuilding a region on a dozen scouts costs this many times its input. Simulated; see `journal/designs/scouts.md`.
 pub const REBUILD_COPIES: f64 = 6.0;
 /// Helpers may use the room for the second and later of those losses, at this many times the usual price. Simulated likewise.
 pub const RESERVE_PREMIUM: f64 = 5.0;
@@ -126,7 +126,7 @@ pub const DOUBT_SECONDS: f64 = 1.0;
 /// How often the budget, stealing, loans of cores and garbage collection are seen to. Chosen, to be short beside a part.
 pub const PLANNING_INTERVAL_SECONDS: f64 = 0.1;
 /// Adding 1.0 to the replication must shorten the job by this share of its time, even where the limit
-/// leaves room. Simulated; see `journal/stealing.md`.
+/// leaves room. Simulated; see `journal/designs/stealing.md`.
 pub const TIME_SHARE_PER_REPLICATION: f64 = 0.4;
 /// With fewer regions than this, a copy of one is priced as if there were this many. Measured: with two regions
 /// on five nodes, three nodes otherwise stood idle.
@@ -137,7 +137,7 @@ pub const RECOVERY_DISCOUNT: f64 = 0.25;
 /// Nodes that wait for others' sketches help with the search at home of only this last share of the regions. Chosen: on 100
 /// machines, a third of the regions otherwise got scouts for about one part each.
 pub const AWAITED_SHARE_MAX: f64 = 0.05;
-/// What the job gains when its last search at home ends a second sooner. Simulated; see `journal/four-hundred-machines.md`.
+/// What the job gains when its last search at home ends a second sooner. Simulated; see `journal/measurements/four-hundred-machines.md`.
 pub const AWAITED_GAIN_SHARE: f64 = 0.3;
 /// The most helpers that are planned at once. Chosen, as ten for each region of a lost host.
 pub const THEFTS_PLANNED_MAX: usize = 64;
@@ -149,7 +149,7 @@ pub const UNSEEN_STATE_SHARE: f64 = 0.05;
 /// 4 bytes for each and 4 for the point. Measured for `match`, at up to 4.7, and rounded up.
 pub const UNSEEN_BYTES_PER_NEIGHBOUR: f64 = 5.0;
 /// A light copy is taken to be this share of its region's points, and leads this share of that main output. Measured, and
-/// rounded up; see `journal/light-copies.md`.
+/// rounded up; see `journal/designs/light-copies.md`.
 pub const UNSEEN_LIGHT_COPY_SHARE: f64 = 0.2;
 pub const UNSEEN_LEADS_SHARE: f64 = 0.7;
 /// A part is not scouted, nor a light copy made, once that has failed this often. Chosen.
@@ -182,7 +182,7 @@ pub const NODES_PER_SPECULATION: usize = 8;
 pub const BLIND_SECONDS: f64 = 4.0;
 pub const BLIND_FACTOR: f64 = 3.0;
 /// A task whose size is known is late after this many times its stage's usual time. Measured; see
-/// `journal/scheduling.md`.
+/// `journal/designs/scheduling.md`.
 pub const LATE_FACTOR: f64 = 1.5;
 /// Any other is late after this many times the longest of its stage. Measured likewise.
 pub const LATE_FACTOR_UNPREDICTABLE: f64 = 2.0;
@@ -224,10 +224,10 @@ pub const FAILED_TASKS_TOLD_MAX: usize = 32;
 /// At most one node in this many, and one more, is called slow: beyond that the cause is shared. Chosen.
 pub const NODES_PER_SLOW_NODE: usize = 5;
 /// A worker is starved if it gets less than this share of the usual CPU. Measured; see
-/// `journal/scheduling.md`.
+/// `journal/designs/scheduling.md`.
 pub const STARVED_SHARE: f64 = 0.35;
 /// A node with a large region is slow only once it has been starved for this share of the job's time. Chosen, to outlast
-/// the dips of up to 17 s that healthy machines had in a job forecast at 275 s; see `journal/scouts.md`.
+/// the dips of up to 17 s that healthy machines had in a job forecast at 275 s; see `journal/designs/scouts.md`.
 pub const DIP_SHARE: f64 = 0.08;
 /// A reading counts at most this many cores, so that a serial stretch on a node of many does not look starved.
 /// Chosen, as just under the inverse of that share.
@@ -237,7 +237,7 @@ pub const USUAL_SHARE_SMOOTHING: f64 = 0.1;
 /// Slow tasks, or starved readings, in a row that make a node slow. Measured: one condemned healthy nodes.
 pub const SLOW_EVIDENCE_COUNT: u32 = 3;
 /// A node is slow only once it has lost this share of the job's time so far. Busy machines stutter.
-/// Measured; see `journal/many-nodes.md`.
+/// Measured; see `journal/measurements/many-nodes.md`.
 pub const LOST_SHARE_MIN: f64 = 0.04;
 /// The first spell of distrust for each kind of fault. Each doubles when the fault recurs. Chosen.
 pub const SLOW_SPELL_SECONDS: f64 = 15.0;
@@ -251,7 +251,7 @@ pub const AFTER_EXCLUSION_SECONDS: f64 = 60.0;
 /// How often a spell, or a stage's limit on lateness, can be raised. Chosen.
 pub const DOUBLINGS_MAX: i32 = 8;
 /// How long a fetch failure counts against the holder after its reader is trusted again. Simulated; see
-/// `journal/scheduling.md`.
+/// `journal/designs/scheduling.md`.
 pub const EVIDENCE_SECONDS: f64 = 7.0;
 /// A node is slow if two hosts have to do without it within this long. Chosen.
 pub const FALLBACK_SECONDS: f64 = 5.0;
@@ -270,7 +270,7 @@ pub const OPERATION_BLIND_SECONDS: f64 = 10.0;
 /// the input. Chosen, as what one region writes in a round: an index, its lists and its shuffle files.
 pub const FREE_PER_INPUT_MIN: u64 = 3;
 /// Spare copies of scratch stop at this share of the input, and need this much replication to be free under
-/// the limit. Measured; see `journal/recovery.md`.
+/// the limit. Measured; see `journal/designs/recovery.md`.
 pub const SPARE_SHARE_MAX: f64 = 0.05;
 pub const SPARE_SLACK: f64 = 0.5;
 /// A file gets a spare copy if it is at most this share of its task's input. Round one's files are the

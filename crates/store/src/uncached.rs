@@ -2,7 +2,7 @@
 //!
 //! Direct I/O does that whoever else has the file open or mapped, and leaves a running job's cache as it is.
 //! Some file systems refuse it, and some accept the flag and use the cache all the same. So it is used only where
-//! the kernel says that it works, and elsewhere the file's pages are evicted. See `journal/bug-scrub-read-the-cache.md`.
+//! the kernel says that it works, and elsewhere the file's pages are evicted. See `journal/bugs/scrub-read-the-cache.md`.
 
 use std::fs::File;
 use std::io;

@@ -2,7 +2,7 @@
 //!
 //! The `parquet` crate decodes all input, and writes footers and page headers. The pages of results are laid out here:
 //! every list has the same length and every neighbour already has a number, and the library's writer, which knows
-//! neither, adds an eighth to a job on easy data. See `journal/deletions.md`.
+//! neither, adds an eighth to a job on easy data. See `journal/designs/deletions.md`.
 
 #![deny(missing_docs)]
 

@@ -26,7 +26,7 @@ NODE_PORTS = 2
 #: The first hosts of the file may hold an etcd member or the Ray head. Three are members, and the rest spares.
 CONTROL_HOSTS = 5
 #: The hosts that share files. Fewer would make fewer pairs of hosts fatal, and leave fewer to repair a lost one.
-#: journal/racks.md has the figures.
+#: journal/designs/racks.md has the figures.
 COPYSET_HOSTS = 4
 #: In a node's folder, the name of the catalog that its files belong to.
 CATALOG_ID_FILE = "catalog-id"
@@ -253,7 +253,7 @@ class Config:
     def period_scale(self) -> float:
         """How much less often a large cluster polls, and how much longer it waits for a host that all are asking.
 
-        See journal/one-core-control-hosts.md.
+        See journal/designs/one-core-control-hosts.md.
         """
         return min(max(1.0, len(self.hosts) / _HOSTS_AT_FULL_PACE), _PERIOD_SCALE_MAX)
 

@@ -1,7 +1,7 @@
 """Lets a process fork while another of its threads has Kestrel import something.
 
 The child has no such thread, so it would wait for ever for Python's lock on that module. Kestrel and its libraries
-import much on first use, so the fork waits for the import to end. See `journal/bug-forked-during-an-import.md`.
+import much on first use, so the fork waits for the import to end. See `journal/bugs/forked-during-an-import.md`.
 """
 
 import _thread

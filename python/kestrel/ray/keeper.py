@@ -2,7 +2,7 @@
 
 It waits a while for the next driver of the same job, and then ends, and Ray ends the workers with it. It also holds all
 that their files mean nothing without: the spec with its pace, and the digests of the rows that were read. The workers
-cannot outlive it, so their files are never found without those. See journal/resumed-ray-jobs.md.
+cannot outlive it, so their files are never found without those. See journal/designs/resumed-ray-jobs.md.
 """
 
 from __future__ import annotations

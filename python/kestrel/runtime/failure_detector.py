@@ -38,7 +38,7 @@ _SILENCE_SECONDS_LATE = 0.4
 #: But the longer a job has run, the more a mistake throws away, and the less a second matters.
 _SILENCE_SHARE_OF_JOB = 0.015
 #: And the more nodes there are, the longer the worst of their honest delays, since in a shuffle all call each.
-#: Among 400, one was silent for over a second while its worker answered. See journal/first-minute.md.
+#: Among 400, one was silent for over a second while its worker answered. See journal/designs/first-minute.md.
 _SILENCE_SECONDS_PER_NODE = 0.01
 _SILENCE_SECONDS_LONG_JOB = 4.0
 #: Between jobs, pings only keep the connections open.

@@ -1,7 +1,7 @@
 //! Rows of grid coordinates whose order is free, each coded as its difference from its parent in a spanning tree.
 //!
 //! The rows travel in the tree's own order, so naming a parent takes under two bits, where naming any near row would take ten.
-//! `journal/spanning-trees.md` has the measurements.
+//! `journal/designs/spanning-trees.md` has the measurements.
 
 mod pieces;
 mod span;

@@ -25,7 +25,7 @@ const KERNEL_HEIGHT: f32 = 1.23;
 /// What the descent is asked to do.
 pub struct Goal<'a> {
     /// The typical radius, in the cloud's coordinates. It stands for every row's. With the radii that rows borrow from
-    /// probes, faces would shun the very probes that the forecast then counts (`journal/equal-work.md`).
+    /// probes, faces would shun the very probes that the forecast then counts (`journal/designs/equal-work.md`).
     pub radius: f32,
     /// The load that each row stands for by its memory alone. No part is given less load than its rows' sum.
     pub footprints: &'a [f64],

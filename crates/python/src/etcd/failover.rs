@@ -7,9 +7,9 @@
 //! member in use is also asked, in the background, for a read that needs the quorum. It is left only for another
 //! that answers that read first, so slow disks everywhere move no one.
 //!
-//! Thousands of clients do this for ever, so each request counts. See `journal/etcd-load.md`. And each that moves
+//! Thousands of clients do this for ever, so each request counts. See `journal/designs/etcd-load.md`. And each that moves
 //! costs etcd a handshake, new watches and repeated requests. So a client that has had slow answers asks less often,
-//! and waits longer before it moves. See `journal/bug-ingest-overloaded-etcd.md`.
+//! and waits longer before it moves. See `journal/bugs/ingest-overloaded-etcd.md`.
 
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Mutex};

@@ -1,4 +1,4 @@
-//! The exchange's heuristics. They change bytes and time, never an answer. `journal/half-depth-exchange.md` has
+//! The exchange's heuristics. They change bytes and time, never an answer. `journal/designs/half-depth-exchange.md` has
 //! the measurements behind them.
 
 pub use kestrel_plan::{SEARCHED_RADII, SUPPORT_RADIUS_QUANTILE};
@@ -17,7 +17,7 @@ pub const SUPPORT_RADIUS_SHARES: [f64; 8] = [1.0, 0.92, 0.84, 0.76, 0.68, 0.58, 
 /// that lies between the point and the nearest that it may be tested against.
 ///
 /// A sketch with a small gap almost surely survives, so none of its bits is wasted, and they shorten a long search.
-/// One with a gap over 0.8 seldom does. `journal/sketch-precision.md` has the counts.
+/// One with a gap over 0.8 seldom does. `journal/designs/sketch-precision.md` has the counts.
 pub fn sketch_error(gap: f64) -> f64 {
     (0.026 + 0.28 * gap * gap * gap).min(SKETCH_ERROR_MAX)
 }
@@ -83,7 +83,7 @@ pub const BLOCK_POINTS_MIN: usize = 8192;
 pub const POINTS_PER_OMITTED_MAX: usize = 64;
 
 // The model of work that `balance` evens out, in CPU seconds of a recent server core. Only its proportions matter:
-// the scheduler times the real tasks. `journal/balance.md` has its errors.
+// the scheduler times the real tasks. `journal/designs/balance.md` has its errors.
 
 /// Unpacking and indexing one point, and finding the borders that it must cross.
 pub fn index_seconds(spec: &JobSpec) -> f64 {

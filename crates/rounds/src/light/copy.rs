@@ -1,7 +1,7 @@
 //! Making a region's light copy, and reading it back as an index.
 //!
 //! Each patch of the index gets a grid of its own, so a dense spot is rounded finely without costing the rest any bytes.
-//! `journal/light-copies.md` has the measurements behind the constants.
+//! `journal/designs/light-copies.md` has the measurements behind the constants.
 
 use std::sync::Arc;
 

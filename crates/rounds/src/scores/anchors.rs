@@ -5,7 +5,7 @@
 //!
 //! The scoring stages have no vectors, and the tasks that store rows do not yet know which points are near-duplicates. So
 //! these keep the vector of every point that they cannot rule out as an anchor. How many they keep depends on the plan,
-//! but the true anchors are always among them, so the groups do not. See `journal/one-bot-one-group.md`.
+//! but the true anchors are always among them, so the groups do not. See `journal/designs/one-bot-one-group.md`.
 
 use std::sync::Mutex;
 

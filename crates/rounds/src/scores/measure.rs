@@ -7,7 +7,7 @@
 //! beside = r / f, on the same terms, and only if the point lists a member of a group
 //! ```
 //!
-//! `journal/outlier-scores.md` and `journal/frauds-beside-bots.md` have the trials behind each rule. The other scores are
+//! `journal/designs/outlier-scores.md` and `journal/designs/frauds-beside-bots.md` have the trials behind each rule. The other scores are
 //! computed here too, in `Reader::read`, and each is carried in one of the first two measures.
 
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};

@@ -1,4 +1,4 @@
-//! What light copies cost. `journal/scouts.md` says where the figures come from.
+//! What light copies cost. `journal/designs/scouts.md` says where the figures come from.
 
 use std::collections::BTreeSet;
 

@@ -1,7 +1,7 @@
 //! A real job's report, read as a workload: what each task costs, how large each file is, and who reads from whom.
 //!
 //! A report has each attempt's times, but only the total bytes of each kind of file, and nothing of their readers. Each
-//! function here says what it infers. `journal/replay.md` has the evidence.
+//! function here says what it infers. `journal/designs/replay.md` has the evidence.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io::BufReader;

@@ -9,7 +9,7 @@
 //! neither helps, or such rows are few          in a kd-tree of the float64 values        tree.rs
 //! ```
 //!
-//! `rounding.rs` has the proof, and `journal/float64.md` the measurements.
+//! `rounding.rs` has the proof, and `journal/designs/float64.md` the measurements.
 
 mod copies;
 mod ranking;

@@ -15,7 +15,7 @@ const OBLIQUE_DIMENSIONS_MIN: f32 = 9.0;
 /// searched too quickly to repay it.
 const TRADING_ROWS_MIN: usize = super::partition::WHOLE_MAX;
 /// Each group trades with this many neighbours, and each leaf, in this many passes. Twice as many spare a search
-/// about 4% of its leaves, and cost about what that saves (`journal/planes-for-groups.md`).
+/// about 4% of its leaves, and cost about what that saves (`journal/designs/planes-for-groups.md`).
 const GROUP_NEIGHBOURS: usize = 10;
 const LEAF_NEIGHBOURS: usize = 16;
 const TRADING_PASSES: usize = 2;

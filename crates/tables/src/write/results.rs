@@ -1,7 +1,7 @@
 //! Neighbour lists as Parquet. They are the largest thing that a job writes, and are stored twice.
 //!
 //! Adjacent rows share most of their neighbours, so those are dictionary-encoded. Distances are split
-//! into byte planes, of which the top two compress. See `journal/result-encoding.md`.
+//! into byte planes, of which the top two compress. See `journal/designs/result-encoding.md`.
 
 use std::io::{self, Write};
 use std::sync::LazyLock;

@@ -3,7 +3,7 @@
 It runs in steps, on whichever node holds the lock. A step makes a list of changes from what two members of etcd
 agree on, so one member's damage never gets a checksum. Each change is a transaction of its own, conditional on the
 lock and on the records that it came from, so the catalog is sound wherever it stops. The count of finished steps
-lies in the catalog, so a backup of any age is taken up where it was. See journal/one-format.md.
+lies in the catalog, so a backup of any age is taken up where it was. See journal/designs/one-format.md.
 """
 
 import logging

@@ -2,7 +2,7 @@
 
 Such a folder stays open, so it is never collected and then used again. Its mark lets anybody close it, and the
 coordinator that resumes the job removes the mark in the transaction that finds the folder open. So either the folder
-dies and the job starts afresh, or the job goes on and nobody else can close it. See journal/resumed-jobs.md.
+dies and the job starts afresh, or the job goes on and nobody else can close it. See journal/designs/resumed-jobs.md.
 """
 
 import logging

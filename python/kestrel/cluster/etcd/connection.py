@@ -26,7 +26,7 @@ _FIND_SECONDS = 5.0
 #: How long a start waits for the user's own etcd, before it goes on without having counted the members.
 #: It outlasts an election that has to be repeated.
 _START_SECONDS = 6.0
-#: Leases grow with the cluster, so that its renewals and checks cost etcd no more. See journal/etcd-load.md.
+#: Leases grow with the cluster, so that its renewals and checks cost etcd no more. See journal/designs/etcd-load.md.
 _LEASE_SECONDS_PER_HOST = 0.3
 #: Repair waits for a silent node's lease. Jobs do not.
 _LEASE_SECONDS_MAX = 60

@@ -2,7 +2,7 @@
 
 Each test here is for a state that cannot be left, so it does not matter how long ago it was made. A missing manifest
 or record is no leave to delete what was once sealed: etcd may have been damaged, or set back. That takes a tombstone.
-Spare copies of durable files are different, and are `repair`'s. See journal/garbage-collection.md.
+Spare copies of durable files are different, and are `repair`'s. See journal/designs/garbage-collection.md.
 """
 
 import logging

@@ -1,7 +1,7 @@
 """Brings each of a node's files to the good copies that the cluster's redundancy asks for, and no more.
 
 There is no repair leader. A node owns up to the copies that it has lost, sends out those that it is
-the last to hold, and removes its own spare ones. journal/garbage-collection.md argues that this is safe.
+the last to hold, and removes its own spare ones. journal/designs/garbage-collection.md argues that this is safe.
 Two kinds of file need the help of one member: the last copies on a disk that has failed (`rescue`), and those of
 orphans, which have no list in the catalog (`orphan_copies`). Each only lists the copies, and `Repair.send` does the rest.
 """

@@ -4,7 +4,7 @@ An orphan stays where it is on its nodes' disks. Nothing reads or deletes it unt
 which writes its records back from its label (see `labels`), or discards it. `orphan_copies` keeps it on two hosts.
 
 A restored catalog also names folders that have been collected since the backup. So a record is never taken for
-proof that its files exist: the disks are asked. See journal/backup.md.
+proof that its files exist: the disks are asked. See journal/designs/backup.md.
 """
 
 import contextlib

@@ -1,6 +1,6 @@
 //! Whether the product or the tree is the faster, and how wide the heads should be. Any choice gives the same answers.
 //!
-//! Costs are counted in the time that the product takes for one byte of one pair. `journal/wide-product.md` has the measurements.
+//! Costs are counted in the time that the product takes for one byte of one pair. `journal/designs/wide-product.md` has the measurements.
 
 use rayon::prelude::*;
 

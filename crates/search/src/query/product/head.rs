@@ -32,7 +32,7 @@ use crate::simd::{Floats, LANES, Simd, vectorised};
 pub(super) const WIDTH_STEP: usize = 2 * LANES;
 /// So many rows are multiplied by a matrix at once.
 pub(super) const ROWS: usize = 8;
-/// Rounds of orthogonal iteration. `journal/wide-product.md` has what more would gain.
+/// Rounds of orthogonal iteration. `journal/designs/wide-product.md` has what more would gain.
 const ITERATIONS: usize = 2;
 
 /// A matrix, as strips of [`WIDTH_STEP`] columns.

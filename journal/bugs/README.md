@@ -1,0 +1,252 @@
+# Bugs
+
+One entry for each bug that was found at or after `6ea3dbd`: how it showed, its cause, its fix, its test and its cost. [The README](../../README.md#known-issues) lists those that are still open,
+and [cost-of-the-fixes](../measurements/cost-of-the-fixes.md) times them all together.
+
+## Wrong answers
+
+- [Members that were only cut off went on with the old catalog](cut-off-members-acknowledge.md)
+- [A retry answered from a batch that had been dropped](retry-answered-from-a-dropped-batch.md)
+- [One member of the user's etcd was believed if few were listed](one-listed-member-believed.md)
+- [A damaged member of etcd was served for ever](damaged-etcd-member.md)
+- [A damaged leader of etcd could outvote the good member](damaged-leader-outvotes.md)
+- [One damaged record in etcd could change a job's answer](damaged-record-believed.md)
+- [One damaged record could shorten a listing, change a retry, or stop a node's repairs](damaged-record-listed.md)
+- [A damaged pin or dropped batch could change what a job read](damaged-dropped-record.md)
+- [A purge or a drop could make one member's damage last](damage-outlives-its-member.md)
+- [A command could copy one member's damage to all](records-without-checksums.md)
+- [One member's word decided what a job computed](one-member-decided-a-job.md)
+- [Damage that no member could outvote changed a job's answer](lone-member-decided-a-job.md)
+- [An earlier release's job could not be finished, and ingests starved a submission](earlier-jobs-refused.md)
+- [A damaged member of etcd could acknowledge what no other recorded](member-acted-alone.md)
+- [A damaged member of etcd was believed by whoever reached no other](lone-member-believed.md)
+- [A damaged record of a job could change its k or its metric](damaged-job-record.md)
+- [A damaged result was read, or taken for a commit](damaged-result-read.md)
+- [A doubled slash in a URL changed the input](doubled-slash.md)
+- [A kept time of 9999-12-31 became one of 1816](far-int96-times.md)
+- [Files of a folder were left out without a word](files-left-out.md)
+- [A link in a folder had its files read twice](files-read-twice.md)
+- [A kept value could add a row to the CSV of outliers](forged-csv-row.md)
+- [A dropped column of an Iceberg table was searched](iceberg-name-mapping.md)
+- [A kept struct of a table was read under the names in its file](kept-struct-old-names.md)
+- [After a restore, jobs ran before the catalog was whole](jobs-before-the-catalog-is-whole.md)
+- [A point beside two dense groups lost a true neighbour](lost-neighbour.md)
+- [A write through a memory map changed the input unseen](mapped-write.md)
+- [Groups of near-duplicates were miscounted](miscounted-groups.md)
+- [A stale ETag was taken for a file's version](stale-etag.md)
+- [A corrected batch with null keys was taken for a repeat](null-keys-correction.md)
+- [Some Delta Lake and Iceberg tables were misread](misread-tables.md)
+- [A table whose log was out of reach was read with its deleted rows](log-out-of-reach.md)
+- [A Delta commit that was cut at the end of a line was taken for whole](cut-delta-commit.md)
+- [An incomplete Delta checkpoint hid a cut commit](incomplete-delta-checkpoint.md)
+- [A cut Iceberg manifest was read as a smaller one](cut-iceberg-manifest.md)
+- [Requests for a private store went to Amazon](private-store-went-to-amazon.md)
+- [A table with the logs of two formats was read by the stale one](table-with-two-logs.md)
+- [A file added to a folder named like a version went unnoticed](version-like-folder.md)
+- [A Delta table with UniForm's second log was refused](uniform-refused.md)
+- [An old export answered for the job of its name](old-export-answers.md)
+- [After a restore of the user's own etcd, a job left out an acknowledged batch](own-etcd-restored-unnoticed.md)
+- [A new node could hide a restore of the user's own etcd to before the upgrade](own-etcd-restore-hidden.md)
+- [A job that was cancelled just after a restore of the user's own etcd left out a batch](cancelled-across-own-restore.md)
+- [Damaged Parquet pages were read on Ray, in tables and for keys](page-checksums.md)
+- [A pandas index of ids was replaced by row numbers](pandas-index.md)
+- [Ids, masks and repeated features of data in memory were passed over](ids-and-masks-lost-in-memory.md)
+- [Files whose names are not UTF-8, and ids that are durations, could not be verified](odd-names-and-durations.md)
+- [Kept values came from folders' names, not from the table](partition-values.md)
+- [Some paths led to other files than they name](path-led-elsewhere.md)
+- [A full disk or a kill left part of the list of outliers](list-left-in-part.md)
+- [A list that was replaced could gain readers, or fail where it had been written](replaced-list-rights.md)
+- [The nightly script left out the late part of a feed](feed-grew-after-ingest.md)
+- [Repeated keys were accepted](repeated-keys.md)
+- [Rows without ids were added twice if they came in another order](reordered-rows-without-ids.md)
+- [Two ingests at once could add the same rows in two orders](reordered-rows-at-once.md)
+- [A pandas series was refused beside a batch whose own ids ran from 0](series-refused-beside-own-ids.md)
+- [A damaged report was believed](report-without-checksum.md)
+- [Large integers were rounded twice](rounded-twice.md)
+- [`kestrel.knn(scores=True)` returned rows that it had never read](scores-from-lost-files.md)
+- [Two runs shared one stage, and committed a part or a mixture](shared-stage.md)
+- [`--fsync` did not sync the folders that were made for `OUT`](parents-not-synced.md)
+- [On Ray, new input got the old result](stale-result-on-ray.md)
+- [Files that Spark had never committed were read as input](uncommitted-spark-files.md)
+- [Some kept values changed their type, or were not found by `where`](where-and-types.md)
+- [`--where` missed nulls, negative zeros and some NaNs](where-missed-nulls-and-zeros.md)
+- [`--where` refused some values as `outliers` lists them](where-refused-listed-values.md)
+- [An option that was given twice kept only its last value](repeated-option.md)
+
+## Lost data
+
+- [`status` counted the copies of a host that had just been lost](status-trusted-a-lease.md)
+- [`status` counted files that had gone from under a running node](status-counted-vanished-files.md)
+- [The scrub read the page cache, and never saw a disk decay](scrub-read-the-cache.md)
+- [`status` showed healthy nodes as silent on a crowded machine](crowded-nodes-shown-silent.md)
+- [A job committed copies on a host that had just been lost](commit-counted-a-silent-holder.md)
+- [The copies of orphans were neither counted nor repaired](status-vouched-for-orphans.md)
+- [Orphans were not scrubbed](orphans-not-scrubbed.md)
+- [`adopt --all` could prefer a batch that was never acknowledged](cut-short-batch-adopted-first.md)
+- [A dead disk under a running node counted as a copy for ever](dead-disk-counted.md)
+- [A decision made before a restore was carried out after it](decision-outlives-a-restore.md)
+- [A deletion by an earlier release looked just like damage](deletions-without-tombstones.md)
+- [`drain` left a node's orphans behind](drain-leaves-orphans.md)
+- [`drain` waited for ever, in silence, if no node would take a file](drain-waited-for-room.md)
+- [`drain` counted corrupt copies, and waited for ever for lost ones](drain-counted-corrupt-copies.md)
+- [`drain` passed over a last copy that the catalog no longer listed](drain-passed-over-unlisted-copies.md)
+- [A stand-in gave up its copies for those of a node that had just been drained](spare-removed-after-a-drain.md)
+- [Labels were saved late, and neither checked nor repaired](late-labels.md)
+- [The collector took a missing key for leave to delete](missing-key-deletes-a-batch.md)
+- [A repeated ingest said "stored on two hosts" of a batch that no disk had](repeated-ingest-unconfirmed.md)
+- [Two nodes could be given one folder](shared-node-folder.md)
+- [A paused sweeper deleted a committed result](sweeper-deleted-commit.md)
+- [A sweeper's mark brought back a large file, or left its parts in the bucket](brand-in-parts.md)
+- [One unreadable file made a returning node disown its whole folder](unreadable-file-hides-folder.md)
+- [A URL of an unknown kind became a local folder](url-became-folder.md)
+- [An `OUT` with `~`, `%20` or a URL inside went elsewhere than it said](out-taken-literally.md)
+- [A job committed files that had vanished since they were confirmed](vanished-before-commit.md)
+
+## Security
+
+- [An empty token admitted anyone](empty-token.md)
+- [A token that was all zero bytes admitted anyone who guessed so](zeroed-token.md)
+- [Idle strangers could lock everyone out of a store](idle-strangers.md)
+- [A link planted at the stage's name had its target emptied](planted-stage-link.md)
+- [A stranger who took a host's folder in `/tmp` could have any process killed, or get a key](run-folder-taken.md)
+- [Ray's start made a host's folder again, open to all](run-folder-made-open.md)
+- [A stranger could make a Ray worker empty a private folder](ray-scratch-link.md)
+- [A reader could stall etcd](reader-stalls-etcd.md)
+- [A reader's unread downloads stopped every job](unread-downloads.md)
+
+## `verify`
+
+- [`verify` failed once a host was appended](verify-appended-host.md)
+- [`verify` passed neighbours that were no ids, and broke down on other malformed columns](verify-cast-columns.md)
+- [`verify` named whichever fault a worker found first](verify-first-error.md)
+- [One full disk ended `verify` with exit 1](verify-full-disk.md)
+- [`verify` hung on links in a result, and took a matrix beside it for rows](verify-listed-more-than-readers.md)
+- [`verify` passed kept values of another type](verify-kept-types.md)
+- [`verify` killed the workers of small nodes](verify-memory.md)
+- [`verify` crashed while loading arrays on threads](verify-np-load.md)
+- [An outage during `verify` hung every later `drain`](verify-open-folder.md)
+- [`verify` passed a result in which one id had two rows](verify-repeated-id.md)
+- [One stuck read hung every `verify`](verify-stuck-node.md)
+- [`verify` took a stuck worker's other threads for progress, and never ended](verify-took-background-for-progress.md)
+
+## Replication and memory
+
+- [A bot across a border took four times `--memory`](bot-across-a-border.md)
+- [Millions of tiny groups of near-duplicates outgrew `--memory`](cut-groups-outgrow-memory.md)
+- [Every repeated vector took memory in the coordinator](groups-outgrew-the-coordinator.md)
+- [On whole numbers and categories, a job copied three times its forecast](forecast-missed-exact-ties.md)
+- [With `--regions`, optional copies had no limit](fixed-regions-had-no-limit.md)
+- [With long lists, a theft took an undisturbed job over its limit](helpers-long-lists-broke-the-limit.md)
+- [A dense group inside a cloud took six times `--memory`](hubs-that-tie.md)
+- [Long kept text overran `--memory`, and beyond 2 GiB failed the job](long-kept-text.md)
+- [One lost node made every region fetch its points twice](one-loss-doubled-the-shuffle.md)
+- [Among a few regions, one sender's sketches took more than `--memory`](one-sender-outgrew-memory.md)
+- [Spare copies took an undisturbed job over its limit, and an overrun had no bound](optional-bytes-broke-the-limit.md)
+- [Long lists with neighbours in other regions took nine times `--memory`](pairs-abroad-overran-memory.md)
+- [Planning for wide vectors outgrew `--memory`](probes-outgrew-memory.md)
+- [The planner's sample outgrew a small `--memory`](sample-outgrows-memory.md)
+- [A job in one process failed with "malformed block of Probes"](probe-without-probes.md)
+- [A wide region of sixty segments passed `--memory` by a few percent](region-sample-outgrew-memory.md)
+- [A small worker outgrew its memory while it planned](small-worker-outgrew-memory.md)
+- [Queries that insisted on too little memory were cut into millions of parts](queries-in-millions-of-parts.md)
+- [Queries among repeated vectors took seven times `--memory`](queries-among-repeats.md)
+- [The reported replication left out what earlier coordinators and runs had spent](report-forgot-earlier-turns.md)
+- [Enough losses in one job take it over its limit on replication](several-faults-pass-the-limit.md)
+- [Losing the host of Ray's head repeated the whole shuffle](lost-head-repeated-the-shuffle.md)
+- [Held inputs hid lost outputs, and could fill a disk](held-inputs-hid-outputs-and-filled-a-disk.md)
+- [A node that was slow, hung or full cost up to three times the bytes of a dead one](half-dead-node-cost-three-losses.md)
+- [Helpers spent the room that the next loss needed, and each coordinator renewed the allowance](recovery-spent-the-next-reserve.md)
+- [A retry was planned, and bought time, as if nothing had been spent](retry-ignored-what-was-spent.md)
+- [A coordinator went on with the files that another release's tasks had written](takeover-across-releases.md)
+- [Coordinators that only made lost work good counted towards a job's failure](redone-work-was-no-progress.md)
+- [Lists that end among ties took four times `--memory`](reverse-matches-outgrew-memory.md)
+- [Regions of about k points took four times `--memory`](short-regions-outgrew-memory.md)
+- [A job ended over its limit on replication without a word](silent-overrun.md)
+- [One killed worker could multiply replication, with no file lost](tasks-left-their-state.md)
+- [On fewer than 20 hosts, the plan kept too little room for the loss of one](too-little-room-for-a-host.md)
+- [Small regions crowded on some hosts, so losing one cost more than the plan had room for](small-regions-crowded-on-a-host.md)
+- [Past 1,536 regions, most got no points](many-regions-left-empty.md)
+- [One probe could cut every region into segments](one-probe-made-segments.md)
+- [Points that tied on a cut all went to one segment](uneven-segments.md)
+
+## Hangs, outages, crashes and false refusals
+
+- [A member of etcd could move to a host that the others did not know](appended-hosts-and-etcd.md)
+- [A backup that was taken under an alarm could not be restored](backup-under-an-alarm.md)
+- [A member of etcd that was seen to differ went on for minutes](damaged-member-found-late.md)
+- [The nodes of a cut-off host could succeed each other as coordinator](cut-off-host-kept-the-seat.md)
+- [The order of a dictionary passed for a change of values](dictionary-order-conflict.md)
+- [Narrow dictionaries inside a kept column failed the job](narrow-dictionaries.md)
+- [`verify` held every matrix file open](verify-open-matrices.md)
+- [After a restore, a dropped batch stayed short of copies](dropped-batch-short-after-restore.md)
+- [A damaged member kept a third from returning](damaged-member-kept-another-out.md)
+- [After a restore, a host went on following the old head of Ray](head-with-the-same-epoch.md)
+- [The promise check waited for ever for strace](check-waited-for-strace.md)
+- [The fault check left a killed host off](check-left-a-host-off.md)
+- [A reader never got past a silent first host](reader-stopped-at-a-silent-host.md)
+- [On Ray, a starved job was given up as hung](starved-job-given-up.md)
+- [A sound Parquet file with empty pages was called damaged](empty-pages.md)
+- [An upgraded host broke the others' supervisors](etcd-report-fields.md)
+- [A damaged name of the field `leaving` was read as an empty list](leaving-field-damaged.md)
+- [A run that failed in its commit left its rows](failed-commit-left-rows.md)
+- [A job ran again and again if no disk could sync](failed-fsync-repeated-the-job.md)
+- [The marker of a folder in a bucket was taken for a Parquet file](folder-markers.md)
+- [Another cluster's folder passed for a restore](foreign-etcd-folder.md)
+- [So did the empty marker that an earlier release left on its spare host](foreign-empty-marker.md)
+- [A forked process hung on its first call to a cluster](forked-client.md)
+- [A child that was forked beside a running job could hang or crash](forked-beside-a-job.md)
+- [A child that was forked during an import hung on its first job](forked-during-an-import.md)
+- [The port on which etcd is founded could be taken first](founding-port-taken.md)
+- [The promise check's paced gate could starve a process](gate-starved-a-process.md)
+- [Five fault tests had become less strict](fault-tests-less-strict.md)
+- [A test of stealing lost a race with its own second look](stealing-test-looked-twice.md)
+- [Pinned seeds of the simulation no longer reached their bugs](pinned-seeds-drifted.md)
+- [One damaged member of etcd failed a job, although two were well](damaged-member-failed-a-job.md)
+- [One member's damage to a record without a checksum failed a command, or was believed](unchecked-records-believed.md)
+- [A record of etcd that was no longer JSON was called a bug](unreadable-record.md)
+- [A job's record that no member could read had every run wait without a word](unreadable-job-stopped-the-queue.md)
+- [A job that could not succeed was handed from coordinator to coordinator for ever](job-handed-on-for-ever.md)
+- [Keeping a tensor, or text within a list, failed after the search](kept-tensors-and-views.md)
+- [An orphan that no disk held blocked its job's id for ever](lost-orphan.md)
+- [`orphans copy` left part of a copy, and synced nothing](orphan-copied-in-part.md)
+- [A job began again from round 0 if the plan's receipt was lost](lost-plan-receipt.md)
+- [A job went on beside the files of another plan](second-plan-in-one-folder.md)
+- [A task that hung on every worker gave no reason, and took hours to fail](task-hung-on-every-worker.md)
+- [The nightly script never recovered from full disks](nightly-script-never-frees-disks.md)
+- [NumPy's numbers and unaligned ids raised bare errors](numbers-of-other-types.md)
+- [A NumPy integer for `top` wrapped around](top-wrapped-around.md)
+- [One cut link or full disk failed a job, if its host had several nodes](one-sick-host-failed-the-job.md)
+- [A nearly full disk under the coordinator got every job refused](one-small-disk-refused-every-job.md)
+- [`outliers()` crashed when each list held only the point itself](outliers-of-self-alone.md)
+- [One kept value could stop `outliers` and `report`](one-value-stopped-the-list.md)
+- [A panic in a job's progress left the cluster with no coordinator](panic-ended-all-coordinators.md)
+- [Planning ignored Ctrl-C and SIGTERM](planning-ignored-interrupts.md)
+- [An absent Ray head outlasted `--wait`](ray-absent-head.md)
+- [A lost Ray head ended the driver with exit 1, and left its rows](ray-lost-head.md)
+- [Ray refused input that one process takes](ray-refuses-input.md)
+- [A Ray worker's scratch outlived its node's reboot](ray-scratch-left.md)
+- [SIGTERM gave a Ray driver exit 15 and a native stack](ray-sigterm.md)
+- [A stuck task on Ray outlasted `--wait`](ray-stuck-task.md)
+- [An export took minutes to say that the cluster was down](readers-waited-in-turn.md)
+- [An orphan that was a second copy stopped every job once its twin was dropped](second-copy-stopped-jobs.md)
+- [A worker that died while it started left its node without one for five minutes](worker-died-while-starting.md)
+- [A lookup waited out silent nodes one file after another](lookup-waited-file-by-file.md)
+- [Two drains that were both refused stopped every ingest](refused-drains.md)
+- [A cold start waited for a retired host](retired-control-host.md)
+- [A small job waited for ever on one stuck `fsync`](small-job-waited-on-one-fsync.md)
+- [The first call to a replaced host failed on the old connection](stale-connection.md)
+- [`status` did not say that only a restore could help](status-omits-restore.md)
+- [One stuck disk hung ingest, export, verify and repair](stuck-disk-hangs.md)
+- [One stuck disk stopped Ray's head, and so failed a job](stuck-disk-stopped-the-head.md)
+- [A host with a stuck disk won Ray's head, and never started it](stuck-host-won-the-head.md)
+- [Hundreds of machines overloaded etcd](ingest-overloaded-etcd.md)
+- [Control hosts of one core, among 400](../designs/one-core-control-hosts.md)
+- [One stuck disk under etcd stopped the whole cluster](stuck-etcd-disk.md)
+- [An etcd that could not start was taken for a bad disk](etcd-taken-for-a-bad-disk.md)
+- [A cluster founded on etcd 3.5.16 did not start on 3.6](etcd-3-5-learners.md)
+- [Two tests copied a node's folder while the node changed it](test-copied-a-live-disk.md)
+- [A job of four points was warned of its replication](tiny-job-warned.md)
+- [A host that no other could reach failed jobs of long tasks](unreachable-host-failed-long-jobs.md)
+- [A server outlived its supervisor with no record](unrecorded-server.md)
+- [The store's tests ran at idle priority, and took a starved peer for a dead one](store-tests-starved.md)
+- [A shard without its repeats could lie in one rack](stand-ins-in-one-rack.md)
