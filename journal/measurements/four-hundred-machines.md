@@ -99,3 +99,8 @@ To settle it, run 08b52fe and today's code on one ingested full load. On one cor
 **A second job, on that input, gave that digest: 859 s at 1.938, through nine lost machines** (`1200m-400-machines-nine-lost.txt`; we fetched a moment too soon, and have only this summary of its report). So the changes since cd68bf7 alter no row of it, and only the comparison with 08b52fe is open.
 Eight machines were frozen at moments drawn from the first ten minutes, and one died unbidden. Six of the nine came after `match`, and their rebuilds followed each other for about 260 s.
 That is 3.3 times the even time, where the aim is 2.0. `verify` was not run on it.
+
+## The digest of 08b52fe
+
+**The question.** Does 08b52fe give `0dfe61a4…` on the input that gave it to today's code? If not, one of them loses a neighbour at a size that no one machine holds.
+A digest does not depend on the cluster's shape, so 80 hosts of five cores will do, on which 08b52fe is fastest.
