@@ -98,17 +98,15 @@ def kill_in_round_three(cluster: Cluster, job_id: str, client: subprocess.Popen)
     return None
 
 
-def destroy_rack(
-    cluster: Cluster, rack: str, at_round: int, client: subprocess.Popen, status: dict
-) -> str | None:
-    """Kills the rack's hosts and removes their disks, etcd's data included, once `run` has ended the round before."""
-    hosts = [host for host in status["hosts"] if host["rack"] == rack]
+def destroy_in_round(hosts: list[dict], at_round: int, client: subprocess.Popen, status: dict) -> str | None:
+    """Kills the hosts and removes their disks, etcd's data included, once `run` has ended the round before."""
     ends = (re.match(r"round (\d) .* done", line) for line in client.stderr)
     if not hosts or not any(end and int(end[1]) >= at_round - 1 for end in ends):
         return None
     destroy(hosts, status)
     sys.stderr.writelines(line for line in client.stderr if line.startswith("kestrel:"))
-    return rack
+    roles = {host["name"]: " (etcd)" * bool(host["etcd_pid"]) for host in hosts}
+    return " ".join(name + role + " (head)" * (name == status["ray"]["head"]) for name, role in roles.items())
 
 
 def preempt(numbers: list[int], every: float, client: subprocess.Popen, status: dict) -> str:
@@ -144,14 +142,19 @@ def time_job(
     cluster: Cluster, job_id: str, options: argparse.Namespace, kill: bool, repeat: int = 0
 ) -> float:
     command = ["run", "points", "--job", job_id, *options.job_option]
-    status = cluster.status() if kill and (options.racks or options.preempt) else None
+    status = cluster.status() if kill and (options.racks or options.preempt or options.destroy) else None
     started = time.monotonic()
     client = cluster.start(*command, stderr=subprocess.PIPE) if kill else cluster.start(*command, "--quiet")
     if status and options.preempt:
         killed = preempt(options.preempt, options.every, client, status)
     elif status:
         rack, at_round = (each[repeat % len(each)] for each in (options.rack, options.round))
-        killed = destroy_rack(cluster, f"rack{rack}", at_round, client, status)
+        if options.destroy:
+            numbers = options.destroy[repeat % len(options.destroy)].split(",")
+            hosts = [status["hosts"][int(number)] for number in numbers]
+        else:
+            hosts = [host for host in status["hosts"] if host["rack"] == f"rack{rack}"]
+        killed = destroy_in_round(hosts, at_round, client, status)
     else:
         killed = kill_in_round_three(cluster, job_id, client) if kill else None
     if client.wait():
@@ -159,6 +162,8 @@ def time_job(
     seconds = time.monotonic() - started
 
     cluster.call("verify", job_id, *["--quick", "--top=200"] * options.quick)
+    if kill and options.calm_first:
+        cluster.call("verify", "calm", "--quick", "--top=10", "--rows=10")
     out = cluster.folder.with_name("out")
     cluster.call("export", job_id, out)
     report = json.loads((out / "_report.json").read_text())
@@ -217,10 +222,21 @@ def parse_options() -> argparse.Namespace:
         choices=range(1, 5),
         help="the round at whose start it is destroyed",
     )
+    add(
+        "--destroy",
+        nargs="+",
+        metavar="HOST,...",
+        help="the hosts to destroy in place of a rack, for each repeat",
+    )
     add("--preempt", type=int, nargs="+", metavar="HOST", help="--kill then takes these, with 30 s of notice")
     add("--every", type=float, default=20, help="the seconds between two notices")
     add("--copies", type=int, help="of each durable file")
     add("--calm-too", action="store_true", help="run an undisturbed job before each one with a kill")
+    add(
+        "--calm-first",
+        action="store_true",
+        help="run one such job, and read its result again after each kill",
+    )
     add("--quick", action="store_true", help="verify with --quick --top 200")
     add("--repeats", type=int, default=3)
     add("--job-option", action="append", default=[], help="such as --job-option=--regions=64")
@@ -244,6 +260,9 @@ def main() -> None:
             started = time.monotonic()
             cluster.call("ingest", "points", options.data)
             print(f"ingest: {time.monotonic() - started:.2f} s", flush=True)
+            if options.calm_first:
+                settle(cluster)
+                time_job(cluster, "calm", options, kill=False)
             for repeat in range(options.repeats):
                 for name, kill in [("calm", False)] * options.calm_too + [("run", options.kill)]:
                     settle(cluster)
