@@ -1,7 +1,8 @@
 # Bugs
 
 One entry for each bug that was found at or after `6ea3dbd`: how it showed, its cause, its fix, its test and its cost. [The README](../../README.md#known-issues) lists those that are still open,
-and [cost-of-the-fixes](../measurements/cost-of-the-fixes.md) times them all together.
+and [cost-of-the-fixes](../measurements/cost-of-the-fixes.md) times the early fixes together.
+Earlier bugs share two entries: [those that the first fault tests found](first-fault-tests.md), and [exact lists that still misled](silent-wrong-answers.md).
 
 ## Wrong answers
 

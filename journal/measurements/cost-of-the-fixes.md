@@ -1,6 +1,6 @@
 # What the fixes cost in time
 
-**The question.** Many of [the bugs](../README.md#bugs) were mended by reading something again, syncing something more, or keeping more room. What does a night cost now?
+**The question.** Many of [the bugs](../bugs/README.md) were mended by reading something again, syncing something more, or keeping more room. What does a night cost now?
 
 **The measurement.** `6ea3dbd` against `4772811`, in turn, three times each, on an otherwise idle machine of 32 cores. The input was 10 million points of `python -m kestrel.datasets.ledger`.
 The cluster had 30 nodes of one core and 3 GiB on 6 hosts, with no faults, and the job had `--scores` and the default limit.

@@ -98,7 +98,7 @@ In the large runs, jobs with `--regions 2` reached 3.23 without a warning. That 
 | 24 of `knn --ray`: seeds 3,933,000,001 to 6 and 11 to 22 | passed |
 | 2 rolling upgrades, 27 runs of the nightly script, and 11 restores aimed at orphans | **Three bugs,** all since mended: see 36 and 59. |
 
-Whoever then tried to break the fixes found more, among them wrong answers from one damaged record in etcd and from an input that changed behind its ETag. [The journal](../README.md#bugs) has each.
+Whoever then tried to break the fixes found more, among them wrong answers from one damaged record in etcd and from an input that changed behind its ETag. [The journal](../bugs/README.md) has each.
 Seed 3,955,000,001 failed on `never hangs` on an overloaded machine, [through a fault of the check](../bugs/gate-starved-a-process.md).
 
 **Others ran it as the last fixes were made.** No row was wrong, and nothing was lost.
@@ -140,7 +140,7 @@ The ordinary tests found two more, both mended: [a damaged member kept a third f
 and [a host followed an old head of Ray](../bugs/head-with-the-same-epoch.md).
 Seed 12,002 ran out of time once, at 7c70ddf, [through a fault of the check](../bugs/check-waited-for-strace.md).
 
-**Two more checkers ran it at e217524 and bc007c7.** Reading and aiming found many more bugs than their random runs, as before; [the journal](../README.md#bugs) has each.
+**Two more checkers ran it at e217524 and bc007c7.** Reading and aiming found many more bugs than their random runs, as before; [the journal](../bugs/README.md) has each.
 
 | Commit | Runs | Verdict |
 |---|---|---|

@@ -1,0 +1,42 @@
+# Measurements
+
+Each entry records runs or checks at the commits that it names. [docs/benchmarks.md](../../docs/benchmarks.md) has the current figures,
+and [the journal's index](../README.md) explains the words that the entries assume.
+
+## At scale
+
+These are in order of time. The first five ran `cards`, with the earlier exchange.
+
+| Entry | Question | Answer | Does it stand? |
+|---|---|---|---|
+| [scale](scale.md) | What can one machine show of 400 nodes? | That the job finishes, and that connections are the main cost. | As history. |
+| [separate-machines](separate-machines.md) | What breaks on real machines? | A connection for each pair of nodes stops a job at 1,000. | As history. |
+| [many-nodes](many-nodes.md) | What mends that? | Relays, tasks at low priority, and a fairer test of slowness. | Yes. |
+| [full-load-plan](full-load-plan.md) | What in the geometry slows a large job? | Far outliers, and regions that each wait for all the others. | For clustered data. |
+| [full-load](full-load.md) | Does the full load run? | Yes, in 57 s with a host lost. Scaling misses its aim. | For the commits that it names. |
+| [full-load-ledger](full-load-ledger.md) | What does the full load take on connected data? | 1,219 s at a replication of 2.16, which miss the aims. | For `837c534`. |
+| [full-load-balanced](full-load-balanced.md) | What does it take once the borders' rules are balanced? | 543 and 686 s, at 1.91 and 1.94. [even-hosts](../designs/even-hosts.md) has the runs that followed. | For the commits that it names. |
+| [balance-or-forecast](balance-or-forecast.md) | Why did 400 machines send 0.27 more than forecast? | About 0.05 for `balance`, and the rest is the forecast's error. | As an estimate. |
+| [four-hundred-machines](four-hundred-machines.md) | What does the full load take on 400 separate machines, with scouts? | 633 s at 1.88 through one loss, which is 2.4 times the even time. | For the commits and processors that it names. |
+
+## On one machine
+
+| Entry | Question | Answer | Does it stand? |
+|---|---|---|---|
+| [baseline](baseline.md) | How long did the main job take at first? | About 30 s at `77ef612`, and about 21 s later. | For the commits that it names. |
+| [against-7134446](against-7134446.md) | Is `837c534` faster than `7134446`? | 1.6 times as fast on `ledger`, and slower on `cards`. | For the commits that it names. |
+| [against-9dd3fd9](against-9dd3fd9.md) | Does `5478033` take a fifth less CPU time than `9dd3fd9`? | No: a tenth less on `ledger`. `cards` still takes 5 to 16% more than at `7134446`. | For the commits that it names. |
+| [against-08b52fe](against-08b52fe.md) | Did the fixes after `08b52fe` slow the main job? | No: 91 s against 95 at 30M. Another seed shows the full load's failure cheaply. | For the commits that it names. |
+| [figures](figures.md) | How do hard data, a huge bot and other libraries compare? | Connected data kept to the limit only on fewer regions. | For the commits that it names. |
+| [cost-of-the-fixes](cost-of-the-fixes.md) | What did the fixes after `6ea3dbd` cost? | `ingest` takes twice as long, and a job no longer. | For the commits that it names. |
+
+## Checks of the promises
+
+| Entry | Question | Answer | Does it stand? |
+|---|---|---|---|
+| [promise-check](promise-check.md) | How are the promises tested? | With real disks, small jobs, failpoints and scripted faults. | Yes. |
+| [promise-check-after-one-format](promise-check-after-one-format.md) | Do the promises hold after the migration and the uncached scrub? | No wrong row and no loss. `status` gave up too soon on a stuck member. | For the commits that it names. |
+| [promise-check-with-racks](promise-check-with-racks.md) | Do the promises hold with racks, three copies and scouts? | No wrong row and no loss. `--if-changed` could skip points, and a lost stand-in failed a job. | For the commits that it names. |
+| [promise-check-with-notice](promise-check-with-notice.md) | Do the promises hold with notice, priorities and resumed jobs? | No wrong row. Two hosts could leave with both copies of a file that was confirmed after their notice, which is mended. | For the commits that it names. |
+| [earlier-promise-checks](earlier-promise-checks.md) | What did earlier runs of that check find? | Their seeds, faults and counts. | For the commits that it names. |
+| [second-reading-of-cones](second-reading-of-cones.md) | Why had two jobs of one seed other digests? | Their processors made other inputs. No lost neighbour was found, and two weakened tests were mended. | For the commits that it names. |
