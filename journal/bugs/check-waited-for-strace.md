@@ -6,7 +6,7 @@ The check had begun the fault "failed fsync" after 59 s, which ended one member 
 **Cause.** That fault has strace fail the calls. The check waited without a limit for strace to report each process, and again for it to exit. Nothing else in that fault waits.
 Which of the two it was is not known, since strace's log went with the sandbox.
 
-A reviewer later made strace hang in 13 of 392 tries.
+A later trial made strace hang in 13 of 392 tries.
 
 **Fix.** Each wait ends after 20 s, and a strace that has not exited is killed. One that has not reported every process is replaced, and after three of those the run fails.
 At first the fault went on without it, and so was recorded although it might have struck nothing. Seeds, workload and the checker's limits are the same.

@@ -1,6 +1,6 @@
 # Five fault tests had become less strict
 
-**How it showed.** Reviewers compared every fault test that had lost lines since `6ea3dbd` with its old form. Of 31 files, five could miss a bug that they once caught, or ran another workload. No test had failed.
+**How it showed.** A second reading compared every fault test that had lost lines since `6ea3dbd` with its old form. Of 31 files, five could miss a bug that they once caught, or ran another workload. No test had failed.
 
 **Cause and fix.** Each was a side effect of a change made for another reason.
 

@@ -12,6 +12,6 @@ and 3,955,000,001 passed, once each. One process was held for 94 s, and the long
 **The same again, where a disk is stuck after 4 s.** Seeds from four billion on have eight nodes or more, and turns come every 0.8 s, so no order keeps every wait under 4 s. With nothing but this ambush,
 seed 4,000,000,002 counted disks as stuck 138 times, and two ingests took 172 s and 156 s of retries. It passed, but 180 s is the limit for a command, and one fault had become many.
 With a gate that lets go of any process that it has held for 2.5 s, the same run had no stuck disk, and no ambushed ingest over 10 s, and seed 4,000,000,112 still caught the planted bug.
-But a reviewer judged that gate less strict, since it misses an answer that comes over 2.5 s after the write. So only the new seeds, from five billion on, have it. The others are as they were.
+But a second reading found that gate less strict, since it misses an answer that comes over 2.5 s after the write. So only the new seeds, from five billion on, have it. The others are as they were.
 
 **Test.** `test_a_gate_lets_all_go_out_of_turn_who_have_been_held_for_its_longest`.

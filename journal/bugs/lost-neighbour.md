@@ -13,7 +13,7 @@ Any reverse candidate used to make a point come whole, which hid the flaw. [Shri
 It needs two dense groups at nearly one distance, with ranks on either side of the point's. Three runs of one build and plan were wrong, and four others on the same points were right.
 
 **Fix.** Since `04d7567`, a receiver lets the sender judge only if the nearest listed candidate is among the k nearest to the sketch. Otherwise the point comes whole. The proof is beside `Finding::has_nearest`.
-Someone who had not written it read it again, with the cases of ties, repeated vectors, several segments and an empty list, and found it exact. So we did not take the blunter cure, that every point with a missing candidate comes whole.
+An independent reading, with the cases of ties, repeated vectors, several segments and an empty list, found it exact. So we did not take the blunter cure, that every point with a missing candidate comes whole.
 
 **Test.** Thousands of random datasets with such groups found nothing, since the planner's borders avoid them. `crates/rounds/tests/protocol/any_rule.rs` first makes a plan, then lays groups, hubs and ties on its borders, and runs them under random rules.
 With the bug, 16 of its 600 seeds fail; without it, 16,000 passed. It also caught eight other planted bugs.

@@ -42,7 +42,7 @@ and `status` says so. A cluster from before this change has no note beside its d
 start it with `kestrel restore HOST_DIR/etcd/data`.
 
 **A rule that the rewrite lost.** For a while, two members would start beside a third on which etcd failed, if its log ended earlier than theirs. But damage can cut a log short, and if one of
-the two was also an old copy, acknowledged writes were lost. A reviewer saw that the rewritten test accepted what the old one had refused. They now go on only if the broken log ends at the
+the two was also an old copy, acknowledged writes were lost. A second reading showed that the rewritten test accepted what the old one had refused. They now go on only if the broken log ends at the
 same entry as the furthest, or both disks are trusted. The price is that a corrupt member which was merely behind makes a cold start wait for an operator.
 The rule narrows the gap and does not close it. A disk counts as broken only after etcd has failed on it twice, and until then a shortened log looks like a lagging one. So two bad disks
 out of three, one old and one cut short, can still lose a write, as [etcd-disks](etcd-disks.md) says.

@@ -156,7 +156,7 @@ The proof is the same. Near-duplicates overflow, since they lie well within `E` 
 
 ## What the second reading found
 
-Someone who had not written this entry read it against the code, with repeats, segments, hubs, overflow, `Extent::Nearest`, `FINAL` and infinite radii, the direct exchange and redone tasks.
+This entry was read independently against the code, with repeats, segments, hubs, overflow, `Extent::Nearest`, `FINAL` and infinite radii, the direct exchange and redone tasks.
 **The theorems stand. The conditions were incomplete,** and S6, L7 and L8 are new, as are parts of S4, L5 and L6.
 
 - **L7 was missing, and loses neighbours.** The cheapest way to index a copy is `Index::restore` with the owner's skeleton, and nothing here forbade it.
@@ -189,7 +189,7 @@ Theorem 2's code is `exchange/matching.rs`, and `tests/protocol/scouts.rs` compa
 
 ## What a reading of the code found
 
-Someone who had written none of it read the code against these conditions. The reading also took in the new codecs, the product of bytes, first limits, `Index` and the radius search.
+The code was read independently against these conditions. The reading also took in the new codecs, the product of bytes, first limits, `Index` and the radius search.
 **It found no lost or doubled neighbour, and no task that writes other bytes.**
 
 | Condition | What keeps it |

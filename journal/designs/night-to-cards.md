@@ -1,6 +1,6 @@
 # From the night's job to cards
 
-[docs/cards.md](../../docs/cards.md) and [the nightly script](../../docs/operations.md#each-night) describe what came of this.
+[docs/cards.md](../../docs/cards.md) and [the nightly script](../../docs/nightly.md) describe what came of this.
 
 ## The problem
 

@@ -1,6 +1,6 @@
 # Earlier results of the promise check
 
-[docs/promises.md](../../docs/promises.md#results) has the latest, and the numbers of the promises.
+[docs/promises.md](../../docs/promises.md) has the latest verdicts, and the numbers of the promises.
 
 ## Before the faults that showed bugs
 
@@ -62,7 +62,7 @@ clock, not at failpoints, and few jobs had to redo a task. Larger jobs under fau
 
 ## From 19c2236 to 4e4b623
 
-**No run gave a wrong answer or lost confirmed data.** They were made at several commits from 19c2236 to e58f452, by someone who had not written the code, on a heavily loaded machine.
+**No run gave a wrong answer or lost confirmed data.** They were made at several commits from 19c2236 to e58f452, independently of the work on the code, on a heavily loaded machine.
 
 | Runs | What they had |
 |---|---|

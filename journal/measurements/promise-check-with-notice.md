@@ -2,7 +2,7 @@
 
 **Question.** Since `cd68bf7` jobs resume and have priorities, hosts give notice, nodes answer an analyst's questions, and a region is rebuilt in another order.
 Do [the promises](../../docs/promises.md) hold, and those of [resuming](../../docs/resuming.md), [notice](../../docs/notice.md) and [racks](../../docs/racks.md)?
-Someone who had written none of it ran [the second checker](promise-check-after-one-format.md) on six hosts, on a heavily loaded machine.
+An independent check ran [the second checker](promise-check-after-one-format.md) on six hosts, on a heavily loaded machine.
 
 ## One loss, found by reading, and mended
 

@@ -1,4 +1,4 @@
-"""The nightly script of docs/operations.md, run as it is printed."""
+"""The nightly script of docs/nightly.md, run as it is printed."""
 
 import csv
 import os
@@ -16,7 +16,7 @@ import pyarrow.parquet as pq
 import pytest
 from kestrel.errors import ConflictError
 
-OPERATIONS = Path(__file__).parents[2] / "docs/operations.md"
+from tests.examples import examples
 
 
 def days_ago(count: int) -> str:
@@ -25,7 +25,7 @@ def days_ago(count: int) -> str:
 
 def night(rig, *day: str, keep: str = "card_id") -> int:
     (rig.folder / "frozen.csv").touch()
-    script = re.search(r"## Each night\n.*?```sh\n(.*?)```", OPERATIONS.read_text(), re.DOTALL)[1]
+    [(_, script)] = examples("nightly.md")
     script = script.replace("/etc/kestrel/cluster.toml", str(rig.cluster.file))
     script = script.replace("/etc/kestrel/frozen.csv", f"{rig.folder}/frozen.csv").replace(
         "card_id,amount", keep

@@ -1,6 +1,6 @@
 """The faults of large and ailing runs: long absences, cold starts, and what an operator does to a cluster under load.
 
-The operator follows docs/operations.md and nothing else.
+The operator follows docs/troubleshooting.md and docs/recovery.md, and nothing else.
 """
 
 from __future__ import annotations

@@ -7,7 +7,7 @@ functions of `kestrel.cluster.etcd.cold_start`. The model supplies the world aro
 - A pause or a partition is not a state. At each of its steps, a host hears from any subset of those that are on.
 - A catalog acknowledges whenever two of its voters run, which is the most that etcd and the nodes would allow.
 - The operator restores at any moment, on any host, and names in `--without` the hosts that are off.
-  They may return at once from the first restore. During a second they stay off, as docs/operations.md demands.
+  They may return at once from the first restore. During a second they stay off, as docs/recovery.md demands.
 - Spare hosts may be retired. A catalog that is then restored with no pair of other hosts is held until the hosts that it
   left out have given up the old one. If none is retired, none is held: a cold start must be safe without that rule.
 - Logs all end at the same place: `test_quorum.py` varies those. States that differ only in names count as one.
