@@ -2,7 +2,7 @@
 
 import itertools
 import os
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from pathlib import Path
 from typing import TYPE_CHECKING
 
@@ -17,10 +17,12 @@ _ARROW_SUFFIXES = (".arrow", ".arrows", ".feather", ".ipc")
 
 
 class ConvertedFile(str):
-    """The path of such a copy."""
+    """The path of a Parquet copy that is read in place of a user's file."""
 
     #: The columns that were taken for its features, if the user named none.
     features: tuple[str, ...] = ()
+    #: Raises `InputError` if what it was made from has changed.
+    require_unchanged: Callable[[], None]
 
 
 class _ArrowFile:
@@ -45,7 +47,8 @@ class _ArrowFile:
 
 def is_needed(path: str | os.PathLike[str]) -> bool:
     """Whether this is a file that the engine reads only once it is converted."""
-    return os.fspath(path).lower().endswith(_CSV_SUFFIXES + _ARROW_SUFFIXES) and os.path.isfile(path)
+    has_suffix = os.fspath(path).lower().endswith(_CSV_SUFFIXES + _ARROW_SUFFIXES)
+    return has_suffix and not isinstance(path, ConvertedFile) and os.path.isfile(path)
 
 
 def to_parquet(path: str, target: Path, names: Sequence[str], keep: Sequence[str]) -> ConvertedFile:
@@ -55,7 +58,12 @@ def to_parquet(path: str, target: Path, names: Sequence[str], keep: Sequence[str
 
     from kestrel.io.csv_files import CsvFile
 
+    def require_unchanged() -> None:
+        if not os.path.exists(path) or _version(path) != before:
+            raise InputError(f"{path} was changed while it was read; start again once nothing writes to it")
+
     before, copy = _version(path), ConvertedFile(target)
+    copy.require_unchanged = require_unchanged
     target.parent.mkdir(parents=True, exist_ok=True)
     try:
         file = CsvFile(path) if path.lower().endswith(_CSV_SUFFIXES) else _ArrowFile(path)
@@ -68,8 +76,7 @@ def to_parquet(path: str, target: Path, names: Sequence[str], keep: Sequence[str
                 writer.write_batch(batch)
     except pa.ArrowException as error:
         raise InputError(f"{path} is not an Arrow file, or is damaged: {error}") from None
-    if _version(path) != before:
-        raise InputError(f"{path} was changed while it was read; start again once nothing writes to it")
+    require_unchanged()
     if names[1] == "vector" and list(map(columns.fold, vectors)) != ["vector"]:
         copy.features = tuple(vectors)
     return copy

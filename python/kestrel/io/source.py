@@ -78,6 +78,8 @@ def open_files(
                 f"{added}: was added to the input while that was in use; start again once nothing writes to it"
             )
         contents.require_unchanged()
+        for check in {path.require_unchanged for path in paths if isinstance(path, conversion.ConvertedFile)}:
+            check()
 
     files = listing.local_files(paths)
     # The engine words what is wrong with a file that cannot be read.

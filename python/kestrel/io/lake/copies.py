@@ -24,6 +24,7 @@ if TYPE_CHECKING:
     from kestrel.io.lake.pinning import PinnedPath
 
 _COPY_BYTES = 16 << 20
+_SPOOL_PREFIX = "kestrel-input-"
 
 
 @contextlib.contextmanager
@@ -46,7 +47,7 @@ def of_inputs(
 
     pins = [None if _is_plain(path) else pinning.pin(path) for path in paths]
     listing.refuse_repeats(file.object.url for pinned in filter(None, pins) for file in pinned.files)
-    with tempfile.TemporaryDirectory(prefix="kestrel-input-") as spool:
+    with tempfile.TemporaryDirectory(prefix=_SPOOL_PREFIX) as spool:
         copies = [
             _copy_input(pinned, columns, keep, Path(spool, str(number))) if pinned else [path]
             for number, (path, pinned) in enumerate(zip(paths, pins, strict=True))
@@ -61,8 +62,13 @@ def of_inputs(
         try:
             yield [readable(copy) for each in copies for copy in each]
         except (InputError, NotFoundError) as error:
-            text = re.sub(rf"{re.escape(spool)}/\d+/(\w+:)/", r"\1//", str(error))
-            raise type(error)(re.sub(rf"{re.escape(spool)}/\d+", "", text)) from None
+            raise type(error)(naming_originals(str(error))) from None
+
+
+def naming_originals(text: str) -> str:
+    """The text with the path of each copy that `of_inputs` made replaced by its original's path or URL."""
+    spool = re.escape(os.path.join(tempfile.gettempdir(), _SPOOL_PREFIX)) + r"\w+/\d+"
+    return re.sub(spool, "", re.sub(rf"{spool}/(\w+:)/", r"\1//", text))
 
 
 @contextlib.contextmanager

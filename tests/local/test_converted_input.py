@@ -1,0 +1,15 @@
+"""A file that is read from a converted copy must hold still, as any other must."""
+
+import pytest
+from kestrel.errors import InputError
+from kestrel.io import inputs
+
+
+@pytest.mark.parametrize("change", [lambda path: path.write_text("x,y\n1,2\n"), lambda path: path.unlink()])
+def test_a_change_after_the_conversion_is_noticed(tmp_path, change):
+    (path := tmp_path / "points.csv").write_text("x,y\n1,2\n3,4\n")
+    with inputs.opened(path) as source:
+        source.points.check_unchanged()
+        change(path)
+        with pytest.raises(InputError, match="was changed"):
+            source.points.check_unchanged()
