@@ -7,6 +7,7 @@
 
 /// Evaluates an expression in a function that is compiled for this processor's instructions, with `$simd` bound to them,
 /// and once more for 24 dimensions, so that there its loops unroll. What it calls must be `#[inline(always)]`.
+#[macro_export]
 macro_rules! compiled_for {
     ($simd:ident, $dim:ident => $body:expr) => {
         kestrel_search::with_simd!(kestrel_search::Kernel::chosen(), $simd => match $dim {

@@ -92,17 +92,34 @@ impl Model {
         model
     }
 
-    /// Replaces each axis of a tile by the errors of its predictions, in so many `steps` to a standard deviation. It learns nothing.
+    /// The standard deviation of each axis's error.
+    pub fn deviations(&self) -> [f32; BAND] {
+        self.variances.map(f32::sqrt)
+    }
+
+    /// Replaces each axis of a tile by the errors of its predictions, times its scale. It learns nothing.
     #[inline(always)]
-    pub fn whiten<S: Simd>(&mut self, simd: S, columns: &mut [Ints], steps: f32) {
-        let width = columns.len();
-        for (axis, column) in columns.iter_mut().enumerate() {
-            let error = simd.sub(simd.to_floats(*column), self.means[axis]);
-            self.observe(simd, width, axis, *column);
-            let scaled = simd.mul(error, simd.splat(steps / self.variances[axis].sqrt()));
-            *column = simd.round(roundable(simd, scaled));
+    pub fn whiten<S: Simd>(&self, simd: S, columns: &mut [Ints], scales: &[f32; BAND]) {
+        let mut errors = [Floats::default(); BAND];
+        // Four axes at a time keep their predictions in registers.
+        for (first, columns) in (0..BAND).step_by(4).zip(columns.chunks_mut(4)) {
+            let mut means = [Floats::default(); 4];
+            let factors =
+                |axis: usize| &bytemuck::cast_ref::<_, [f32; BAND]>(&self.factors[axis])[first..first + 4];
+            for (axis, &error) in errors[..first].iter().enumerate() {
+                for (mean, &factor) in means.iter_mut().zip(factors(axis)) {
+                    *mean = simd.fused(error, simd.splat(factor), *mean);
+                }
+            }
+            for (at, column) in (0..4).zip(columns) {
+                let (axis, mut mean) = (first + at, means[at]);
+                for (earlier, &error) in (first..).zip(&errors[first..axis]) {
+                    mean = simd.fused(error, simd.splat(factors(earlier)[at]), mean);
+                }
+                errors[axis] = simd.sub(simd.to_floats(*column), mean);
+                *column = simd.round(roundable(simd, simd.mul(errors[axis], simd.splat(scales[axis]))));
+            }
         }
-        self.means[..width].fill(Floats::default());
     }
 
     /// The prediction for `axis`, once all the earlier axes of the tile have been observed.

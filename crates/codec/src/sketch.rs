@@ -33,6 +33,7 @@ pub struct Grid {
 impl Grid {
     /// The coarsest grid whose typical error is at most `error`. `None` if that is too fine or too coarse for
     /// this vector's floats, and it must travel whole.
+    #[inline(always)]
     pub fn with_error(vector: &[f32], error: f64) -> Option<Self> {
         // Rounding moves a point by about `step * sqrt(dim / 12)`.
         let exponent = exponent_of(error / (vector.len() as f64 / 12.0).sqrt());
@@ -51,13 +52,16 @@ impl Grid {
     /// It is measured, not assumed.
     pub fn round(self, vector: &[f32], centre: &mut [f32]) -> f64 {
         let dim = vector.len();
-        compiled_for!(simd, dim => {
-            let (vector, centre) = (&vector[..dim], &mut centre[..dim]);
-            for (centre, &x) in centre.iter_mut().zip(vector) {
-                *centre = self.centre(self.cell(x));
-            }
-            squared_error(vector, centre).sqrt() * ROUND_UP
-        })
+        compiled_for!(simd, dim => self.round_inline(&vector[..dim], &mut centre[..dim]))
+    }
+
+    /// [`Grid::round`], for a loop that is itself compiled for wide instructions.
+    #[inline(always)]
+    pub fn round_inline(self, vector: &[f32], centre: &mut [f32]) -> f64 {
+        for (centre, &x) in centre.iter_mut().zip(vector) {
+            *centre = self.centre(self.cell(x));
+        }
+        squared_error(vector, centre).sqrt() * ROUND_UP
     }
 
     /// An error in whole units, rounded up.

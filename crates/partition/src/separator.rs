@@ -38,20 +38,26 @@ impl Separator {
     pub fn depth(&self, vector: &[f32]) -> f64 {
         widely(
             #[inline(always)]
-            || self.measure_depth(vector),
+            || self.depth_inline(vector),
         )
     }
 
+    /// [`Separator::depth`], for a loop that is itself compiled for wide instructions.
     #[inline(always)]
-    fn measure_depth(&self, vector: &[f32]) -> f64 {
+    pub fn depth_inline(&self, vector: &[f32]) -> f64 {
+        if self.normal.is_empty() {
+            return 0.0;
+        }
         let (mut sums, mut sizes) = ([0.0; SUMS], [0.0; SUMS]);
         let mut add = |lane: usize, x: f32, normal: f64, origin: f64| {
             let term = (f64::from(x) - origin) * normal;
             (sums[lane], sizes[lane]) = (sums[lane] + term, sizes[lane] + term.abs());
         };
-        let (vector, rest) = vector[..self.normal.len()].as_chunks::<SUMS>();
-        let ((normal, normal_rest), (origin, origin_rest)) =
-            (self.normal.as_chunks::<SUMS>(), self.origin.as_chunks::<SUMS>());
+        let ((normal, normal_rest), (origin, origin_rest)) = (
+            self.normal[..vector.len()].as_chunks::<SUMS>(),
+            self.origin[..vector.len()].as_chunks::<SUMS>(),
+        );
+        let (vector, rest) = vector.as_chunks::<SUMS>();
         for ((x, normal), origin) in vector.iter().zip(normal).zip(origin) {
             (0..SUMS).for_each(|lane| add(lane, x[lane], normal[lane], origin[lane]));
         }

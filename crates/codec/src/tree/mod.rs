@@ -6,7 +6,7 @@
 mod pieces;
 mod span;
 
-use kestrel_search::simd::{Ints, LANES, Simd, widely};
+use kestrel_search::simd::{LANES, Simd, widely};
 
 use crate::adaptive::{NumberReader, NumberWriter};
 use crate::bits::{BitReader, BitWriter};
@@ -14,13 +14,13 @@ use crate::cells::{put_first_row, take_first_row};
 use crate::model::BAND;
 use crate::residuals::{ResidualWriter, read_residuals};
 use pieces::cut;
-use span::{ROWS_MAX, span, whitened};
+use span::{span, whitened};
 
-/// Rows change places only among so many. That bounds the memory, and keeps a receiver's batches of searches compact.
-const SHUFFLED_ROWS_MAX: usize = 1 << 15;
+/// Rows change places only within a *stretch* of so many, which share one distance. Longer ones save no bytes, and outgrow the cache.
+const STRETCH_ROWS_MAX: usize = 1 << 12;
 /// The rows whose tree first tells what an edge is like.
 const TRIAL_ROWS: usize = 256;
-/// The most edges of one piece that the next is measured by.
+/// The most edges of one stretch that the next is measured by.
 const EDGES_MAX: usize = 512;
 /// The context of a row's number of copies. Those before it are for its number of children.
 const COPIES: usize = 4;
@@ -85,56 +85,69 @@ impl Tree {
     /// Arranges and encodes rows that it [`suits`](Self::suits). Returns their bytes, their tree, and their numbers in its order.
     /// Only equals that are adjacent are found.
     pub(crate) fn write_cells(dim: usize, mut cells: Vec<i32>) -> (Vec<u8>, Self, Vec<u32>) {
-        let (mut starts, count) = (vec![0], cells.len() / dim);
-        for row in 1..count {
-            if cells[row * dim..][..dim] != cells[(starts.len() - 1) * dim..][..dim] {
-                cells.copy_within(row * dim..(row + 1) * dim, starts.len() * dim);
-                starts.push(row as u32);
-            }
-        }
-        let (distinct, mut tree, mut order) = (starts.len(), Self::default(), Vec::with_capacity(count));
-        starts.push(count as u32);
-        // Each piece is measured by the edges of the one before, and the first by those of a small trial.
+        let starts = compiled_for!(simd, dim => drop_copies(dim, &mut cells));
+        let distinct = starts.len() - 1;
+        let (mut tree, mut arranged) =
+            (Self { nodes: Vec::with_capacity(distinct) }, Vec::with_capacity(distinct));
+        // Each stretch of rows is measured by the edges of the one before, and the first by those of a small trial.
         let trial = &cells[..distinct.min(TRIAL_ROWS) * dim];
-        let mut edges = differences(dim, trial, (1..trial.len() / dim).map(|row| [row, row - 1]));
-        join(dim, trial, &mut edges);
-        let size = distinct.div_ceil(distinct.div_ceil(SHUFFLED_ROWS_MAX));
-        for (nth, cells) in cells[..distinct * dim].chunks_mut(size * dim).enumerate() {
-            let (starts, mut arranged) = (&starts[nth * size..], Vec::with_capacity(size));
-            let whitened = whiten(dim, cells, &edges);
-            for rows in widely(
-                #[inline(always)]
-                || cut(&whitened),
-            ) {
-                let joined = join(dim, &pick(dim, cells, &rows), &mut edges);
-                let copies = |at: usize| starts[rows[at] + 1] - starts[rows[at]];
-                arranged.extend(tree.append(joined, copies).into_iter().map(|at| rows[at]));
-            }
-            order.extend(arranged.iter().flat_map(|&row| starts[row]..starts[row + 1]));
-            cells.copy_from_slice(&pick(dim, cells, &arranged));
+        let steps = differences(dim, trial, (1..trial.len() / dim).map(|row| [row, row - 1]));
+        let mut edges = Self::default().grow(dim, trial, &steps).1;
+        let size = distinct.div_ceil(distinct.div_ceil(STRETCH_ROWS_MAX));
+        for (first, cells) in (0..).step_by(size).zip(cells.chunks(size * dim)) {
+            let rows;
+            (rows, edges) = tree.grow(dim, cells, &edges);
+            arranged.extend(rows.into_iter().map(|row| first + row));
         }
-        (compiled_for!(simd, dim => tree.encode(simd, dim, &cells)), tree, order)
+        let mut order = Vec::with_capacity(starts[distinct] as usize);
+        for (node, &row) in tree.nodes.iter_mut().zip(&arranged) {
+            let copies = starts[row as usize]..starts[row as usize + 1];
+            node.rows = copies.end - copies.start;
+            order.extend(copies);
+        }
+        (compiled_for!(simd, dim => tree.encode(simd, dim, &cells, &arranged)), tree, order)
     }
 
-    /// Adds one piece depth first, and returns that order. Each of its nodes stands for so many `rows`.
-    fn append(&mut self, mut joined: Vec<[usize; 2]>, rows: impl Fn(usize) -> u32) -> Vec<usize> {
-        let count = joined.len() + 1;
-        let mut sizes = vec![1u32; count];
-        joined.iter().rev().for_each(|&[row, parent]| sizes[parent] += sizes[row]);
-        // The largest subtree comes last, which keeps most rows soon after their parents.
-        joined.sort_unstable_by_key(|&[row, parent]| {
-            (parent * ROWS_MAX + ROWS_MAX - sizes[row] as usize) * ROWS_MAX + row
-        });
-        let mut families = vec![&joined[..0]; count];
-        joined.chunk_by(|a, b| a[1] == b[1]).for_each(|family| families[family[0][1]] = family);
-        let mut order = Vec::with_capacity(count);
-        let mut stack = vec![(0, (self.nodes.len() as u32).saturating_sub(1))];
-        while let Some((row, parent)) = stack.pop() {
-            stack.extend(families[row].iter().map(|&[child, _]| (child, self.nodes.len() as u32)));
-            self.nodes.push(Node { parent, children: families[row].len() as u32, rows: rows(row) });
-            order.push(row);
+    /// Adds a node for each row, by the distance that suits these `edges`. Returns the row of each, and a sample of the new edges.
+    fn grow(&mut self, dim: usize, cells: &[i32], edges: &[i32]) -> (Vec<u32>, Vec<i32>) {
+        let whitened = compiled_for!(simd, dim => whitened(simd, dim, cells, edges));
+        let (first, mut arranged) = (self.nodes.len(), vec![0; whitened.len()]);
+        for mut rows in widely(
+            #[inline(always)]
+            || cut(&whitened),
+        ) {
+            let parents = compiled_for!(simd, dim => span(simd, dim, &whitened, &mut rows));
+            self.append(&parents)
+                .into_iter()
+                .zip(rows)
+                .for_each(|(node, row)| arranged[node as usize - first] = row);
         }
-        order
+        let sample = (first + 1..self.nodes.len()).step_by(1 + arranged.len() / EDGES_MAX);
+        let ends = |node: usize| {
+            [node, self.nodes[node].parent as usize].map(|node| arranged[node - first] as usize)
+        };
+        let edges = differences(dim, cells, sample.map(ends));
+        (arranged, edges)
+    }
+
+    /// Adds the tree of one piece depth first, given the `parents` that [`span`] found. Returns the node of each row.
+    fn append(&mut self, parents: &[u32]) -> Vec<u32> {
+        let (root, mut sizes) = (self.nodes.len() as u32, vec![1; parents.len()]);
+        (1..parents.len()).rev().for_each(|row| sizes[parents[row] as usize] += sizes[row]);
+        self.nodes.resize(
+            root as usize + parents.len(),
+            Node { parent: root.saturating_sub(1), children: 0, rows: 1 },
+        );
+        // Subtrees fill their parent's room from its end. The more central are mostly larger, so most rows come soon after their parents.
+        let mut nodes = vec![root; parents.len()];
+        for (row, &parent) in parents.iter().enumerate().skip(1) {
+            let parent = parent as usize;
+            sizes[parent] -= sizes[row];
+            nodes[row] = nodes[parent] + sizes[parent];
+            self.nodes[nodes[row] as usize].parent = nodes[parent];
+            self.nodes[nodes[parent] as usize].children += 1;
+        }
+        nodes
     }
 
     /// Encodes its shape. The caller stores the number of rows.
@@ -186,15 +199,19 @@ impl Tree {
         Some(())
     }
 
+    /// `rows` has each node's row of `cells`.
     #[inline(always)]
-    fn encode<S: Simd>(&self, simd: S, dim: usize, cells: &[i32]) -> Vec<u8> {
-        let mut out = BitWriter::default();
-        put_first_row(&cells[..dim], &mut out);
+    fn encode<S: Simd>(&self, simd: S, dim: usize, cells: &[i32], rows: &[u32]) -> Vec<u8> {
+        let (mut out, mut tile) = (BitWriter::default(), [0; LANES * BAND]);
+        let row_of = |node: usize| &cells[rows[node] as usize * dim..][..dim];
+        put_first_row(row_of(0), &mut out);
         let mut writer = ResidualWriter::new(dim, self.nodes.len() - 1);
         for first in (1..self.nodes.len()).step_by(LANES) {
-            let edges =
-                (first..self.nodes.len().min(first + LANES)).map(|at| [at, self.nodes[at].parent as usize]);
-            writer.push(simd, dim, &differences(dim, cells, edges));
+            let tile = &mut tile[..LANES.min(self.nodes.len() - first) * dim];
+            for (node, edge) in (first..).zip(tile.chunks_exact_mut(dim)) {
+                subtract(row_of(node), row_of(self.nodes[node].parent as usize), edge);
+            }
+            writer.push(simd, dim, tile);
         }
         writer.finish(&mut out);
         out.finish()
@@ -215,30 +232,36 @@ impl Tree {
     }
 }
 
-/// The tree of one piece, as [`span`] gives it. Its `edges` replace those that it was measured by.
-fn join(dim: usize, cells: &[i32], edges: &mut Vec<i32>) -> Vec<[usize; 2]> {
-    let whitened = whiten(dim, cells, edges);
-    let joined = compiled_for!(simd, dim => span(simd, dim, &whitened));
-    *edges = differences(dim, cells, joined.iter().copied().step_by(1 + joined.len() / EDGES_MAX));
-    joined
-}
-
-fn whiten(dim: usize, cells: &[i32], edges: &[i32]) -> Vec<Ints> {
-    compiled_for!(simd, dim => whitened(simd, dim, cells, edges))
-}
-
-fn pick(dim: usize, cells: &[i32], rows: &[usize]) -> Vec<i32> {
-    Vec::from_iter(rows.iter().map(|&row| &cells[row * dim..][..dim])).concat()
+/// Keeps only the first of adjacent equal rows. Returns where each that is left was, and then the former number of rows.
+#[inline(always)]
+fn drop_copies(dim: usize, cells: &mut Vec<i32>) -> Vec<u32> {
+    let (mut starts, count) = (vec![0], cells.len() / dim);
+    for row in 1..count {
+        let last = &cells[(starts.len() - 1) * dim..][..dim];
+        if cells[row * dim..][..dim].iter().zip(last).fold(0, |bits, (a, b)| bits | a ^ b) != 0 {
+            cells.copy_within(row * dim..(row + 1) * dim, starts.len() * dim);
+            starts.push(row as u32);
+        }
+    }
+    cells.truncate(starts.len() * dim);
+    starts.push(count as u32);
+    starts
 }
 
 /// The first row of each pair, less the second.
-#[inline(always)]
 fn differences(dim: usize, cells: &[i32], pairs: impl ExactSizeIterator<Item = [usize; 2]>) -> Vec<i32> {
-    let mut differences = Vec::with_capacity(pairs.len() * dim);
-    for [first, second] in pairs.map(|pair| pair.map(|row| &cells[row * dim..][..dim])) {
-        differences.extend(first.iter().zip(second).map(|(a, &b)| a.wrapping_sub(b)));
+    let mut differences = vec![0; pairs.len() * dim];
+    for ([first, second], difference) in pairs.zip(differences.chunks_exact_mut(dim)) {
+        subtract(&cells[first * dim..], &cells[second * dim..], difference);
     }
     differences
+}
+
+#[inline(always)]
+fn subtract(first: &[i32], second: &[i32], difference: &mut [i32]) {
+    for ((difference, a), &b) in difference.iter_mut().zip(first).zip(second) {
+        *difference = a.wrapping_sub(b);
+    }
 }
 
 #[cfg(test)]
@@ -246,6 +269,7 @@ mod tests {
     use kestrel_search::{Kernel, vectorised, with_simd};
     use proptest::prelude::*;
 
+    use super::span::ROWS_MAX;
     use super::*;
     use crate::testing::{Random, damaged};
 
@@ -264,7 +288,7 @@ mod tests {
         #[test]
         fn any_rows_come_back_and_every_kernel_finds_the_same_tree(
             dim in prop_oneof![1..=BAND, Just(24)],
-            rows in prop_oneof![1..70usize, 1..3 * ROWS_MAX, ROWS_MAX - 1..ROWS_MAX + 2],
+            rows in prop_oneof![1..70usize, 1..3 * ROWS_MAX, ROWS_MAX - 1..ROWS_MAX + 2, STRETCH_ROWS_MAX..STRETCH_ROWS_MAX + 3],
             (seed, shift, outliers, copies) in (any::<u64>(), 0..32u32, 0..3u64, 1..4u64),
         ) {
             let (mut random, mut cells) = (Random::new(seed), Vec::new());
@@ -273,7 +297,7 @@ mod tests {
                 cells.extend(Vec::from_iter((0..dim).map(cell)).repeat(1 + (random.bits() % copies) as usize));
             }
             length(dim, &cells);
-            let with = |kernel: Kernel| with_simd!(kernel, simd => vectorised!(simd, { let rows = whitened(simd, dim, &cells, &cells); (cut(&rows), span(simd, dim, &rows[..rows.len().min(ROWS_MAX)])) }));
+            let with = |kernel: Kernel| with_simd!(kernel, simd => vectorised!(simd, { let rows = whitened(simd, dim, &cells, &cells); let mut pieces = cut(&rows); (span(simd, dim, &rows, &mut pieces[0]), pieces) }));
             let trees = Vec::from_iter(Kernel::available().into_iter().map(with));
             prop_assert!(trees.iter().all(|tree| *tree == trees[0]));
         }

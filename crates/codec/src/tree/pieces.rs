@@ -1,55 +1,55 @@
-//! Cutting rows into compact *pieces*, each small enough to get an exact spanning tree.
+//! Cutting rows into compact *pieces*, each small enough to compare all its pairs.
 //!
 //! Rows are halved across the direction in which they spread most, by the distance that the trees use. That parts far fewer
 //! of them from their best parents than the order of an index does.
 
 use kestrel_search::simd::Ints;
 
-use super::span::ROWS_MAX;
+use super::span::{Coords, ROWS_MAX, dot, less, mean};
 use crate::model::BAND;
 
 /// A direction is found from about this many rows, by this many steps of the power method.
-const SAMPLE_ROWS: usize = 256;
-const STEPS: usize = 6;
+const SAMPLE_ROWS: usize = 64;
+const STEPS: usize = 3;
 
 /// The numbers of the rows in each piece, given their [`whitened`](super::span::whitened) coordinates.
 #[inline(always)]
-pub fn cut(whitened: &[Ints]) -> Vec<Vec<usize>> {
-    let coords: &[[i16; BAND]] = bytemuck::cast_slice(whitened);
-    let (mut pending, mut pieces) = (vec![Vec::from_iter(0..coords.len())], Vec::new());
-    while let Some(rows) = pending.pop() {
+pub fn cut(whitened: &[Ints]) -> Vec<Vec<u32>> {
+    let coords: &[Coords] = bytemuck::cast_slice(whitened);
+    let (mut pending, mut pieces) = (vec![Vec::from_iter(0..coords.len() as u32)], Vec::new());
+    while let Some(mut rows) = pending.pop() {
         let count = rows.len().div_ceil(ROWS_MAX);
         if count == 1 {
             pieces.push(rows);
             continue;
         }
-        let (direction, mut keys) = (widest_direction(coords, &rows), Vec::with_capacity(rows.len()));
-        for &row in &rows {
-            keys.push(i64::from(dot(&coords[row], &direction)) << 32 | row as i64);
+        let lower = rows.len() * (count / 2) / count;
+        let (direction, mut keys) = (widest_direction(coords, &rows), vec![0; rows.len()]);
+        for (key, &row) in keys.iter_mut().zip(&rows) {
+            *key = i64::from(dot(&coords[row as usize], &direction)) << 32 | i64::from(row);
         }
-        let middle = *keys.clone().select_nth_unstable(rows.len() * (count / 2) / count).1;
-        let (low, high): (Vec<_>, Vec<_>) = keys.into_iter().partition(|&key| key < middle);
-        pending.extend([high, low].map(|keys| keys.into_iter().map(|key| key as u32 as usize).collect()));
+        let (middle, mut low, mut high) = (*keys.clone().select_nth_unstable(lower).1, 0, lower);
+        for key in keys {
+            rows[std::hint::select_unpredictable(key < middle, low, high)] = key as u32;
+            (low, high) = (low + usize::from(key < middle), high + usize::from(key >= middle));
+        }
+        pending.extend([rows.split_off(lower), rows]);
     }
     pieces
 }
 
 /// About the direction in which some rows spread most. Every sum has a fixed order, so all processors get the same.
 #[inline(always)]
-fn widest_direction(coords: &[[i16; BAND]], rows: &[usize]) -> [i16; BAND] {
-    let sample = Vec::from_iter(rows.iter().step_by(rows.len() / SAMPLE_ROWS).map(|&row| coords[row]));
-    let mut direction = array!(axis < BAND => sample[sample.len() - 1][axis] - sample[0][axis]);
-    let mut mean = [0; BAND];
-    for row in &sample {
-        mean = array!(axis < BAND => mean[axis] + i32::from(row[axis]));
-    }
-    let mean = mean.map(|sum| (sum / sample.len() as i32) as i16);
+fn widest_direction(coords: &[Coords], rows: &[u32]) -> Coords {
+    let sample = rows.iter().step_by(rows.len() / SAMPLE_ROWS).map(|&row| &coords[row as usize]);
+    let mean = mean(sample.clone());
+    let sample = Vec::from_iter(sample.map(|row| less(row, &mean)));
+    let mut direction = less(&sample[sample.len() - 1], &sample[0]);
     for _ in 0..STEPS {
         let mut sums = [0.0; BAND];
         for row in &sample {
-            let centred = array!(axis < BAND => row[axis] - mean[axis]);
-            let along = dot(&centred, &direction) as f32;
-            for (sum, x) in sums.iter_mut().zip(centred) {
+            let along = dot(row, &direction) as f32;
+            for (sum, &x) in sums.iter_mut().zip(row) {
                 *sum += along * f32::from(x);
             }
         }
@@ -57,14 +57,4 @@ fn widest_direction(coords: &[[i16; BAND]], rows: &[usize]) -> [i16; BAND] {
         direction = sums.map(|sum| (1024.0 * sum / largest) as i16);
     }
     direction
-}
-
-/// Neither has a coordinate of more than 13 bits, so it cannot overflow.
-#[inline(always)]
-fn dot(a: &[i16; BAND], b: &[i16; BAND]) -> i32 {
-    let mut sum = 0i32;
-    for (&a, &b) in a.iter().zip(b) {
-        sum = sum.wrapping_add(i32::from(a) * i32::from(b));
-    }
-    sum
 }

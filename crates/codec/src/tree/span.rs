@@ -1,4 +1,6 @@
-//! Minimum spanning trees of rows, by a distance that stands for the bits of their difference.
+//! Short spanning trees of rows, by a distance that stands for the bits of their difference.
+//!
+//! Each row joins the nearest of those that are more central. That is nearly as short as a minimum tree, and no row waits for another's choice.
 //!
 //! Any tree would do, so nothing here bears on exactness. But every processor must find the same one, so distances are whole numbers.
 
@@ -7,96 +9,114 @@ use kestrel_search::simd::{Floats, Ints, LANES, Simd};
 use crate::model::{BAND, Model};
 
 /// A tree has at most two to this power of rows. Doubling them saves about a bit on each, and doubles the time.
-const ROW_BITS: u32 = 10;
+const ROW_BITS: u32 = 8;
 pub const ROWS_MAX: usize = 1 << ROW_BITS;
 const ROW_MASK: i32 = ROWS_MAX as i32 - 1;
 /// Whitened coordinates are rounded to this many steps for each standard deviation of an edge.
 const STEPS_PER_DEVIATION: f32 = 8.0;
 /// They wrap around to this many bits, so no sum overflows. Rows that were near each other nearly always stay so.
 const COORDINATE_BITS: u32 = 12;
-/// The squared norm of an empty slot. It is then as far off as can be told, and loses every tie, since it comes last.
-const EMPTY: i32 = 1 << 30;
 
-/// Sixteen rows that have yet to join the tree.
-#[derive(Clone, Copy)]
-struct Waiting {
-    rows: Ints,
-    squared_norms: Ints,
-    /// The squared distance to the nearest row of the tree, above that row's number.
-    nearest: Ints,
-}
+/// One [`whitened`] row.
+pub type Coords = [i16; BAND];
 
-/// Joins up to [`ROWS_MAX`] [`whitened`] rows by Prim's method, starting from the first.
-/// Returns each further row with its parent, in the order in which they joined.
+/// Joins up to [`ROWS_MAX`] of the [`whitened`] rows, which it sorts by their distance from their mean.
+/// Returns the place of each one's parent, which is the nearest of those before it. The first has itself.
 #[inline(always)]
-pub fn span<S: Simd>(simd: S, dim: usize, whitened: &[Ints]) -> Vec<[usize; 2]> {
-    let (count, words) = (whitened.len(), dim.div_ceil(2));
-    // Each sixteen rows have a vector for each pair of axes.
-    let mut tiles = vec![Ints::default(); count.div_ceil(LANES) * words];
-    for (row, pairs) in whitened.iter().enumerate() {
-        for (column, &pair) in tiles[row / LANES * words..][..words].iter_mut().zip(&pairs.0) {
-            column.0[row % LANES] = pair;
-        }
+pub fn span<S: Simd>(simd: S, dim: usize, whitened: &[Ints], rows: &mut [u32]) -> Vec<u32> {
+    sort_from_centre(bytemuck::cast_slice(whitened), rows);
+    let (words, mut parents) = (dim.div_ceil(2), Vec::with_capacity(rows.len() + LANES));
+    let mut sorted = vec![Ints::default(); rows.len().next_multiple_of(LANES)];
+    for (sorted, &row) in sorted.iter_mut().zip(&*rows) {
+        *sorted = whitened[row as usize];
     }
-    let mut waiting = Vec::with_capacity(count.div_ceil(LANES));
-    for tile in tiles.chunks_exact(words) {
-        let rows = lanes!(lane => (waiting.len() * LANES + lane) as i32);
-        let mut squared_norms = lanes!(lane => if rows.0[lane] < count as i32 { 0 } else { EMPTY });
-        for &pairs in tile {
-            squared_norms = simd.dot_pairs(squared_norms, pairs, pairs);
+    let mut squared_norms = Vec::with_capacity(sorted.len());
+    for tile in sorted.as_chunks::<LANES>().0 {
+        let (first, columns) = (parents.len() as i32, simd.transpose(bytemuck::cast_ref(tile)));
+        let mut own_norms = Ints::default();
+        for column in &columns[..words] {
+            own_norms = simd.dot_pairs(own_norms, column.as_ints(), column.as_ints());
         }
-        waiting.push(Waiting { rows, squared_norms, nearest: simd.splat_int(i32::MAX) });
-    }
-    let (mut joined, mut slot) = (Vec::with_capacity(count), 0);
-    for left in (1..count).rev() {
-        // The row in `slot` has joined, and the last that waits takes its place.
-        let ((tile, lane), (last_tile, last_lane)) =
-            ((slot / LANES, slot % LANES), (left / LANES, left % LANES));
-        let (row, squared_norm) = (waiting[tile].rows.0[lane], waiting[tile].squared_norms.0[lane]);
-        let mut query = [0; BAND / 2];
-        for (word, pair) in query[..words].iter_mut().enumerate() {
-            let moved = tiles[last_tile * words + word].0[last_lane];
-            *pair = std::mem::replace(&mut tiles[tile * words + word].0[lane], moved);
-        }
-        waiting[tile].rows.0[lane] = waiting[last_tile].rows.0[last_lane];
-        waiting[tile].squared_norms.0[lane] = waiting[last_tile].squared_norms.0[last_lane];
-        waiting[tile].nearest.0[lane] = waiting[last_tile].nearest.0[last_lane];
-        waiting[last_tile].squared_norms.0[last_lane] = EMPTY;
-        waiting[last_tile].nearest.0[last_lane] = i32::MAX;
-
-        let (mut least, mut slots) = (simd.splat_int(i32::MAX), lanes!(lane => lane as i32));
-        for (waiting, tile) in waiting[..left.div_ceil(LANES)].iter_mut().zip(tiles.chunks_exact(words)) {
+        squared_norms.extend(own_norms.0);
+        // Each lane has the squared distance to the nearest row so far, above that row's place.
+        let mut nearest = simd.splat_int(i32::MAX & !ROW_MASK);
+        for (place, (pairs, &norm)) in (0..).zip(sorted.iter().zip(&squared_norms)) {
             let mut products = Ints::default();
-            for (&pairs, &pair) in tile.iter().zip(&query[..words]) {
-                products = simd.dot_pairs(products, pairs, simd.splat_int(pair));
+            for (column, &pair) in columns[..words].iter().zip(&pairs.0) {
+                products = simd.dot_pairs(products, column.as_ints(), simd.splat_int(pair));
             }
-            let norms = simd.add_ints(waiting.squared_norms, simd.splat_int(squared_norm));
+            let norms = simd.add_ints(own_norms, simd.splat_int(norm));
             let squared = simd.sub_ints(norms, simd.add_ints(products, products));
             let squared = simd.min_ints(squared, simd.splat_int(i32::MAX >> ROW_BITS));
-            let nearest = simd.min_ints(waiting.nearest, lanes!(lane => squared.0[lane] << ROW_BITS | row));
-            least = simd.min_ints(least, lanes!(lane => nearest.0[lane] & !ROW_MASK | slots.0[lane]));
-            (waiting.nearest, slots) = (nearest, simd.add_ints(slots, simd.splat_int(LANES as i32)));
+            let mut keys = lanes!(lane => squared.0[lane] << ROW_BITS | place);
+            if place >= first {
+                keys = lanes!(lane => if place - first < lane as i32 { keys.0[lane] } else { i32::MAX });
+            }
+            nearest = simd.min_ints(nearest, keys);
         }
-        slot = (least.0.into_iter().fold(i32::MAX, i32::min) & ROW_MASK) as usize;
-        let Waiting { rows, nearest, .. } = &waiting[slot / LANES];
-        joined.push([rows.0[slot % LANES] as usize, (nearest.0[slot % LANES] & ROW_MASK) as usize]);
+        parents.extend(array!(lane < LANES => (nearest.0[lane] & ROW_MASK) as u32));
     }
-    joined
+    parents.truncate(rows.len());
+    parents
+}
+
+#[inline(always)]
+fn sort_from_centre(coords: &[Coords], rows: &mut [u32]) {
+    let (mean, mut keys) = (mean(rows.iter().map(|&row| &coords[row as usize])), vec![0; rows.len()]);
+    for (place, (key, &row)) in (0..).zip(keys.iter_mut().zip(&*rows)) {
+        let centred = less(&coords[row as usize], &mean);
+        *key = dot(&centred, &centred).min(i32::MAX >> ROW_BITS) << ROW_BITS | place;
+    }
+    keys.sort_unstable();
+    rows.copy_from_slice(&Vec::from_iter(keys.into_iter().map(|key| rows[(key & ROW_MASK) as usize])));
+}
+
+/// The mean of some rows, rounded towards zero.
+#[inline(always)]
+pub fn mean<'a>(rows: impl ExactSizeIterator<Item = &'a Coords>) -> Coords {
+    let (count, mut sums) = (rows.len() as f32, [0; BAND]);
+    for row in rows {
+        sums = array!(axis < BAND => sums[axis] + i32::from(row[axis]));
+    }
+    array!(axis < BAND => (sums[axis] as f32 / count) as i16)
+}
+
+/// The first row less the second.
+#[inline(always)]
+pub fn less(a: &Coords, b: &Coords) -> Coords {
+    array!(axis < BAND => a[axis] - b[axis])
+}
+
+/// The dot product. Neither has a coordinate of more than 13 bits, so it cannot overflow.
+#[inline(always)]
+pub fn dot(a: &Coords, b: &Coords) -> i32 {
+    let mut sum = 0i32;
+    for (&a, &b) in a.iter().zip(b) {
+        sum = sum.wrapping_add(i32::from(a) * i32::from(b));
+    }
+    sum
 }
 
 /// The rows on axes along which the `edges` are uncorrelated and equally long, with a pair of axes in each lane.
 /// Those are differences like the ones that a tree will have.
 #[inline(always)]
 pub fn whitened<S: Simd>(simd: S, dim: usize, cells: &[i32], edges: &[i32]) -> Vec<Ints> {
-    let (mut model, mut whitened) = (Model::fitted(simd, dim, edges), Vec::with_capacity(cells.len() / dim));
+    let (model, mut whitened) = (Model::fitted(simd, dim, edges), Vec::with_capacity(cells.len() / dim));
+    let scales = model.deviations().map(|deviation| STEPS_PER_DEVIATION / deviation);
     for rows in cells.chunks(LANES * dim) {
         let mut columns = [Ints::default(); BAND];
-        for (lane, row) in (0..LANES).zip(rows.chunks_exact(dim)) {
-            for ((column, cell), &origin) in columns.iter_mut().zip(row).zip(&cells[..dim]) {
-                column.0[lane] = cell.wrapping_sub(origin);
+        for (first, columns) in (0..dim).step_by(LANES).zip(columns.chunks_mut(LANES)) {
+            let mut loaded = [Floats::default(); LANES];
+            for (loaded, start) in loaded.iter_mut().zip((first..rows.len()).step_by(dim)) {
+                *loaded = simd.load(bytemuck::cast_slice(&rows[start..]));
+            }
+            for ((column, axis), &origin) in
+                columns.iter_mut().zip(&simd.transpose(&loaded)).zip(&cells[first..dim])
+            {
+                *column = simd.sub_ints(axis.as_ints(), simd.splat_int(origin));
             }
         }
-        model.whiten(simd, &mut columns[..dim], STEPS_PER_DEVIATION);
+        model.whiten(simd, &mut columns[..dim], &scales);
         let mut pairs = [Floats::default(); LANES];
         for (pairs, [low, high]) in pairs.iter_mut().zip(columns.as_chunks().0) {
             const SPARE: u32 = i32::BITS - COORDINATE_BITS;

@@ -106,11 +106,15 @@ impl Border {
     }
 
     /// The error that a vector's first sketch is sent with, given its `centre`, its whole `error`, and the code of the radius that goes with it.
-    #[inline]
+    #[inline(always)]
     pub fn error_to_tell(&self, vector: &[f32], centre: &[f32], error: f64, radius: u32) -> f64 {
-        let depth = self.planes[0].depth(vector);
-        let cone = Cone::new(self.rule, depth, radius);
-        cone.map_or(error, |cone| cone.error(error, -self.planes[1].depth(centre) - depth))
+        // Such a point has no cone at any depth.
+        if self.rule.outranks_short(radius) {
+            return error;
+        }
+        let depth = self.planes[0].depth_inline(vector);
+        let Some(cone) = Cone::new(self.rule, depth, radius) else { return error };
+        cone.error(error, -self.planes[1].depth_inline(centre) - depth)
     }
 }
 

@@ -1,10 +1,14 @@
 //! The first pass: choosing the points that cross each border, and the message that carries them.
 
+use std::cell::Cell;
 use std::hash::Hasher;
 
-use kestrel_codec::{Grid, Tree, read_flags, read_sketch_tree, write_flags, write_sketch_tree, write_sorted};
+use kestrel_codec::{
+    Grid, Tree, compiled_for, read_flags, read_sketch_tree, write_flags, write_sketch_tree, write_sorted,
+};
 use kestrel_partition::{Plan, Separator, Strips, Walk};
 use kestrel_search::Points;
+use kestrel_search::simd::Simd;
 use kestrel_task::messages::{
     HOME_RADII, OWN_RULES, Outgoing, PART_RADII, RANKS, RULES, Ranks, RemotePoint, SENT, SUPPORT, Support,
     SupportRun, lane_key,
@@ -25,6 +29,8 @@ use crate::region::Segment;
 
 /// Positions that one thread walks the plan for at a time.
 const WALK_ROWS: usize = 4096;
+/// How many sketches ahead a vector is fetched.
+const PREFETCHED_ROWS: usize = 8;
 /// The slots of the table in which a sender looks for equal sketches. A power of two.
 const RECENT_SKETCHES: usize = 2048;
 
@@ -96,13 +102,15 @@ fn find_crossings(
     borders: &[Rule],
     separators: &[Separator],
 ) -> Result<Vec<Vec<Crossing>>> {
-    let home = home..home + 1;
+    let (home, dim) = (home..home + 1, points.dim);
     let support_radius_max = borders.iter().map(|rule| rule.support_radius).fold(0.0, f64::max);
     // Outside its strip, `Rule::bound_max` sends no point.
     let supported = separators.iter().zip(borders).filter(|(_, rule)| rule.has_support());
     let strips = Strips::new(plan, supported.map(|(separator, rule)| (separator, rule.lengths())));
     let walk_from = |first: usize| {
         let (mut walk, mut found, mut depths) = (Walk::new(plan, points.dim), Vec::new(), Vec::new());
+        // The walk asks about every region that it reaches, so it leaves their depths here.
+        let measured = vec![Cell::new(0.0); borders.len()];
         for (row, &code) in radii.iter().enumerate().skip(first).take(WALK_ROWS) {
             let (vector, radius) = (points.vector(row), length(code));
             if code == FINAL && support_radius_max == 0.0 || !points.is_first_copy(row) {
@@ -111,19 +119,25 @@ fn find_crossings(
             let bound_max = |region: u32, bound: f64| {
                 let (rule, separator) = (borders[region as usize], &separators[region as usize]);
                 let may_be_sent = bound <= radius.max(rule.support_radius);
-                may_be_sent.then(|| rule.bound_max(separator.depth(vector), radius)).flatten()
+                may_be_sent.then_some(())?;
+                measured[region as usize]
+                    .set(compiled_for!(simd, dim => separator.depth_inline(&vector[..dim])));
+                rule.bound_max(measured[region as usize].get(), radius)
             };
             let radii = radius..radius.max(support_radius_max);
             let reached = walk.reach_each(vector, radii, &home, &strips, bound_max);
             depths.clear();
-            depths.extend(reached.iter().map(|&(region, _)| separators[region as usize].depth(vector)));
+            depths.extend(reached.iter().map(|&(region, _)| measured[region as usize].get()));
             for (&(region, bound), &depth) in reached.iter().zip(&depths) {
-                let radius = if f64::from(bound) <= radius { code } else { FINAL };
+                let (radius, rule) =
+                    (if f64::from(bound) <= radius { code } else { FINAL }, borders[region as usize]);
                 let nearer =
-                    depths.iter().filter(|&&other| other < depth).take(tuning::NEARER_BORDERS_MAX).count();
+                    depths.iter().filter(|&&other| other < depth).count().min(tuning::NEARER_BORDERS_MAX);
                 let grid = match layout.exchange {
                     Exchange::Direct => None,
-                    Exchange::Sketch => sketch_grid(vector, radius, depth, nearer, borders[region as usize]),
+                    Exchange::Sketch => {
+                        compiled_for!(simd, dim => sketch_grid(&vector[..dim], radius, depth, nearer, rule))
+                    }
                 };
                 found.push((region, Crossing { position: row as u32, radius, grid }));
             }
@@ -164,17 +178,10 @@ pub fn write_runs(points: &Points, crossings: &[Crossing], border: &Border) -> (
     let (dim, mut crossings, mut sent) = (points.dim, crossings.to_vec(), Outgoing::default());
     crossings.sort_by_key(|crossing| crossing.grid);
     let mut write_run = |run: &mut [Crossing]| {
-        let positions = Vec::from_iter(run.iter().map(|crossing| crossing.position));
-        let (grid, mut known, mut errors) =
-            (run[0].grid, pick(&points.coords, dim, &positions), vec![0; run.len()]);
-        let mut tree = None;
+        let (grid, mut tree) = (run[0].grid, None);
+        let (mut known, mut errors) =
+            compiled_for!(simd, dim => round_run(simd, dim, &points.coords, run, border));
         if let Some(grid) = grid {
-            let mut vector = vec![0.0; dim];
-            for ((known, error), crossing) in known.chunks_exact_mut(dim).zip(&mut errors).zip(&*run) {
-                vector.copy_from_slice(known);
-                let whole = grid.round(&vector, known);
-                *error = grid.units(border.error_to_tell(&vector, known, whole, crossing.radius), dim);
-            }
             let mut reorder = |order: &[u32]| {
                 run.copy_from_slice(&pick(run, 1, order));
                 errors = pick(&errors, 1, order);
@@ -183,15 +190,13 @@ pub fn write_runs(points: &Points, crossings: &[Crossing], border: &Border) -> (
                 reorder(&order);
                 known = pick(&known, dim, &order);
             }
-            tree = Tree::suits(dim, positions.len()).then(|| write_sketch_tree(dim, grid, &known));
+            tree = Tree::suits(dim, known.len() / dim).then(|| write_sketch_tree(dim, grid, &known));
             tree.iter().for_each(|(_, _, order)| reorder(order));
         }
         let grid = grid.map(|grid| grid.exponent);
-        for crossing in &*run {
-            sent.positions.push(crossing.position);
-            sent.grids.push(grid);
-            sent.radii.push(crossing.radius);
-        }
+        sent.positions.extend(run.iter().map(|crossing| crossing.position));
+        sent.grids.resize(sent.positions.len(), grid);
+        sent.radii.extend(run.iter().map(|crossing| crossing.radius));
         let balls = Vec::from_iter(run.iter().map(|crossing| crossing.radius).zip(errors));
         match tree {
             Some((vectors, tree, _)) => encode_run(grid, vectors, Some(&tree), &balls),
@@ -202,9 +207,37 @@ pub fn write_runs(points: &Points, crossings: &[Crossing], border: &Border) -> (
     (runs, sent)
 }
 
+/// The vectors of one run as its receiver will know them, and the error that each is sent with.
+#[inline(always)]
+fn round_run<S: Simd>(
+    simd: S,
+    dim: usize,
+    coords: &[f32],
+    run: &[Crossing],
+    border: &Border,
+) -> (Vec<f32>, Vec<u32>) {
+    let (mut known, mut errors) = (vec![0.0; run.len() * dim], vec![0; run.len()]);
+    for (at, (known, crossing)) in known.chunks_exact_mut(dim).zip(run).enumerate() {
+        if let Some(later) = run.get(at + PREFETCHED_ROWS) {
+            let later = &coords[later.position as usize * dim..][..dim];
+            [0, dim / 2, dim - 1].into_iter().for_each(|axis| simd.prefetch(&later[axis]));
+        }
+        let vector = &coords[crossing.position as usize * dim..][..dim];
+        match crossing.grid {
+            Some(grid) => {
+                let whole = grid.round_inline(vector, known);
+                errors[at] = grid.units(border.error_to_tell(vector, known, whole, crossing.radius), dim);
+            }
+            None => known.copy_from_slice(vector),
+        }
+    }
+    (known, errors)
+}
+
 /// The grid of a point's first sketch, or `None` if it must travel whole. Any grid is exact.
 /// `nearer` counts the other borders that it crosses, and lies nearer to.
 /// A vector that lies too far from zero for the grid that suits it gets the coarsest.
+#[inline(always)]
 pub fn sketch_grid(vector: &[f32], radius: u32, depth: f64, nearer: usize, rule: Rule) -> Option<Grid> {
     // A support point is compared with the receiver's radii, so however short its own is, it needs no finer grid than theirs.
     let reach = length(radius).max(tuning::SUPPORT_RADIUS_TYPICAL * rule.support_radius);
@@ -214,9 +247,11 @@ pub fn sketch_grid(vector: &[f32], radius: u32, depth: f64, nearer: usize, rule:
         if rule.outranks_short(radius) { tuning::GAP_PER_NEARER_BORDER * nearer as f64 } else { 0.0 };
     let gap = if depth > 0.0 { (depth + skipped) / reach + cornered } else { tuning::SKETCH_GAP_UNKNOWN };
     let cone = Cone::new(rule, depth, radius);
-    let told = [gap, 1.0].into_iter().map(|gap| tuning::sketch_error(gap) * reach);
-    told.map(|told| cone.map_or(told, |cone| cone.whole_error(told)))
-        .find_map(|error| Grid::with_error(vector, error))
+    let error = |gap| {
+        let told = tuning::sketch_error(gap) * reach;
+        cone.map_or(told, |cone| cone.whole_error(told))
+    };
+    Grid::with_error(vector, error(gap)).or_else(|| Grid::with_error(vector, error(1.0)))
 }
 
 /// An order of the `sketches` in which each follows the first that equals it, or `None` if they need not move.
@@ -228,7 +263,7 @@ fn order_with_equals_together(dim: usize, sketches: &[f32]) -> Option<Vec<u32>> 
         vec![None; (4 * sketches.len() / dim).next_power_of_two().min(RECENT_SKETCHES)];
     let first_equal = |(sketch, row): (&[f32], u32)| {
         let mut hasher = FxHasher::default();
-        sketch.iter().for_each(|x| hasher.write_u32(x.to_bits()));
+        hasher.write(bytemuck::cast_slice(sketch));
         let (hash, slot) = (hasher.finish(), hasher.finish() as usize & (recent.len() - 1));
         recent[slot].take_if(|(known, _)| *known != hash);
         recent[slot].get_or_insert((hash, row)).1
