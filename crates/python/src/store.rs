@@ -82,7 +82,11 @@ impl StoredFile {
     }
 }
 
-/// A [`Folder`]: this node's own files. Its writes are durable when they return.
+fn durability(durable: bool) -> Durability {
+    if durable { Durability::Now } else { Durability::Scratch }
+}
+
+/// A [`Folder`]: this node's own files. By default, its writes are durable when they return.
 ///
 /// With `stall_seconds`, a call fails once the disk has been stuck for that long, and may take effect later.
 #[pyclass(frozen, module = "kestrel._native")]
@@ -114,9 +118,10 @@ impl StoreFolder {
         })
     }
 
-    fn put(&self, py: Python<'_>, name: String, data: PyBackedBytes) -> PyResult<StoredFile> {
+    #[pyo3(signature = (name, data, *, durable=true))]
+    fn put(&self, py: Python<'_>, name: String, data: PyBackedBytes, durable: bool) -> PyResult<StoredFile> {
         self.with(py, move |folder| {
-            Ok(StoredFile::new(&name, folder.write_blob(&Name::new(&name)?, &data, Durability::Now)?))
+            Ok(StoredFile::new(&name, folder.write_blob(&Name::new(&name)?, &data, durability(durable))?))
         })
     }
 
@@ -127,8 +132,17 @@ impl StoreFolder {
         })
     }
 
-    fn get_uncopied(&self, py: Python<'_>, name: String, checksum: String) -> PyResult<Blob> {
-        self.get(py, name, Some(checksum)).map(|data| Blob(data.into()))
+    fn get_range(
+        &self,
+        py: Python<'_>,
+        name: String,
+        checksum: String,
+        offset: u64,
+        length: usize,
+    ) -> PyResult<Blob> {
+        self.with(py, move |folder| {
+            folder.read_range(&(Name::new(&name)?, checksum.parse()?), offset, length).map(Blob)
+        })
     }
 
     #[pyo3(signature = (prefix=String::new()))]
@@ -242,14 +256,13 @@ impl StoreClient {
         sources: Vec<Address>,
         durable: bool,
     ) -> PyResult<StoredFile> {
-        let durability = if durable { Durability::Now } else { Durability::Scratch };
         let copy = |stop: Stop| {
             self.0.copy(
                 &to_peer(peer),
                 Name::new(name)?,
                 checksum.parse()?,
                 to_peers(sources),
-                durability,
+                durability(durable),
                 stop,
             )
         };

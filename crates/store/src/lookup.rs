@@ -72,6 +72,11 @@ impl Folder {
         self.as_parquet(file, |blob| ids_at(blob, runs))
     }
 
+    /// `length` bytes of a blob, from `offset` on. Reads and verifies only the chunks that hold them.
+    pub fn read_range(&self, file: &(Name, Checksum), offset: u64, length: usize) -> Result<Bytes> {
+        self.as_parquet(file, |blob| blob.get_bytes(offset, length))
+    }
+
     pub(crate) fn as_parquet<T>(
         &self,
         (name, checksum): &(Name, Checksum),

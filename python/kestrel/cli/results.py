@@ -100,8 +100,10 @@ def _verify(arguments) -> None:
         raise InputError(f"--top is {arguments.top}; give 0 or more")
     effort = Effort(arguments.rows, arguments.top, arguments.quick)
     with PassProgress() as progress:
-        verify = _verify_job if len(arguments.what) == 1 else _verify_folder
-        verdict = verify(arguments, effort, progress.show)
+        if len(arguments.what) == 1:
+            verdict = _verify_job(arguments, effort, progress.show, progress.note)
+        else:
+            verdict = _verify_folder(arguments, effort, progress.show)
     _print_verdict(verdict, arguments.quick)
 
 
@@ -118,7 +120,7 @@ def _verify_folder(arguments, effort, show):
         return check_folder(inputs, out, arguments.k, effort, columns, queries, arguments.trusted_order, show)
 
 
-def _verify_job(arguments, effort, show):
+def _verify_job(arguments, effort, show, note):
     from kestrel.cluster import schema
     from kestrel.cluster.verify import service, stored
     from kestrel.verify.check import Verdict
@@ -128,6 +130,8 @@ def _verify_job(arguments, effort, show):
     if arguments.here or config.secrets.read_only:
         return stored.check_job_here(config, etcd, job, effort, show)
     answer = service.request(config, etcd, job, dataclasses.asdict(effort), show)
+    for line in answer.get("timings", ()):
+        note(line)
     return Verdict(**schema.split(Verdict, answer)[0])
 
 

@@ -2,6 +2,7 @@
 for a sample and for the outliers. `links` has the checks that join rows to each other."""
 
 import dataclasses
+import itertools
 import secrets
 from collections.abc import Callable, Iterable, Sequence
 from dataclasses import dataclass
@@ -106,7 +107,7 @@ def check(
     summary = Summary.join(list(spread(scans.summarize_result, results, claims, draw)), draw)
     drawn = summary.drawn.take(np.argsort(draw.hashes(summary.drawn.ids))[:sample])
     leading = spread(scans.pick_rows, results, claims, summary.leaders.ids) if top else []
-    claimed = Rows.join([drawn, summary.far, *leading])
+    claimed = Rows.join([drawn, summary.far, *itertools.chain.from_iterable(leading)])
     claimed = claimed.take(np.unique(claimed.ids, return_index=True)[1])
 
     found = spread(scans.summarize_input, inputs, claimed.ids, draw)

@@ -1,7 +1,7 @@
 """The checks that join each row to its neighbours' rows: that those exist, and that its score and reason follow.
 
 A neighbour may be in any file. So the files are dealt into *shares*, which are read where they lie, and what a row
-needs to know of its neighbours goes through a `shuffle`. The result is read up to three times.
+needs to know of its neighbours goes through a `shuffle`. The result is read twice, and for the Local Outlier Factor three times.
 """
 
 import os
@@ -19,18 +19,22 @@ from kestrel.errors import WrongResultError
 from kestrel.verify import shuffle
 from kestrel.verify.check import Spread
 from kestrel.verify.progress import titled
-from kestrel.verify.scans import FIRST_COMBINED, REASONS, THREADS, Piece, Rows, result_rows
+from kestrel.verify.scans import FIRST_COMBINED, REASONS, THREADS, Piece, Rows, k_distances_of, result_rows
 from kestrel.verify.shuffle import ELSEWHERE
 
 #: scikit-learn adds this to every mean reachability distance, so that no density is infinite.
 _DISTANCE_FLOOR = 1e-10
 #: Scores are rounded to float32 twice on their way, and sums may be taken in any order.
 _SCORE_TOLERANCE = 1e-5
-_MOVED_AT_ONCE = 1 << 20
-#: Smaller shares would have more of their neighbours elsewhere.
-_SHARE_ROWS = 1 << 21
+_MOVED_AT_ONCE, _COMPARED_AT_ONCE = 1 << 20, 1 << 16
+#: Smaller shares would have more of their neighbours elsewhere, and larger ones would leave a slow node further behind.
+SHARE_ROWS = 1 << 20
 #: What a share takes in memory for each row, and at worst for each entry of its list.
 _ROW_BYTES, _NEIGHBOR_BYTES = 100, 16
+#: A `_Finder` has at most this many slots for each row, and over half as many.
+_SLOTS_PER_ROW = 16
+#: 2⁶⁴ over the golden ratio, for Knuth's multiplicative hash.
+_HASH_FACTOR = np.uint64(0x9E3779B97F4A7C15)
 #: What one share or bucket may take where nothing sets a limit.
 STEP_BYTES = 1 << 30
 _COMBINED = ("combined", FIRST_COMBINED)
@@ -38,15 +42,33 @@ _FLOAT32 = np.finfo(np.float32)
 
 
 class _Places(NamedTuple):
-    """Where some rows, and their neighbours, are among some ids in ascending order."""
+    """Where some rows, and each entry of their lists, are among some ids in ascending order."""
 
     own: np.ndarray
-    #: Of each distinct neighbour. `slots` says which of them each entry of the lists is.
-    distinct: np.ndarray
-    slots: np.ndarray
+    neighbors: np.ndarray
 
-    def of_neighbors(self, values: np.ndarray) -> np.ndarray:
-        return values[self.distinct][self.slots]
+
+class _Finder:
+    """Finds ids that are known to be among the ascending `ids`.
+
+    A table has the place of one id for each value of a hash. The few ids that lost their slot to another are searched for."""
+
+    def __init__(self, ids: np.ndarray, rows: int):
+        bits = (_SLOTS_PER_ROW * rows).bit_length() - 1
+        self._ids, self._shift, self._table = ids, np.uint64(64 - bits), np.zeros(1 << bits, np.uint32)
+        for some in _slices(len(ids)):
+            self._table[self._slots(ids[some])] = np.arange(*some.indices(len(ids)))
+
+    def _slots(self, ids: np.ndarray) -> np.ndarray:
+        return (ids * _HASH_FACTOR >> self._shift).view(np.int64)
+
+    def find(self, wanted: np.ndarray) -> np.ndarray:
+        """The place of each of the `wanted`, in the same shape."""
+        flat = wanted.reshape(-1)
+        places = self._table.take(self._slots(flat)).astype(np.intp)
+        missed = np.flatnonzero(self._ids.take(places) != flat)
+        places[missed] = _search(self._ids, flat[missed])
+        return places.reshape(wanted.shape)
 
 
 @dataclass(frozen=True)
@@ -61,11 +83,24 @@ class _Share:
     ids: object = None
     #: From each bucket of the last join.
     replies: Sequence = ()
+    #: Once it has these, it reads its pieces no more.
     measures: object = None
 
     @property
     def rows(self) -> int:
         return sum(piece.rows for piece in self.pieces)
+
+    @property
+    def is_worth_fetching(self) -> bool:
+        return self.measures is not None or all(piece.is_worth_fetching for piece in self.pieces)
+
+    def after(self, replies: Sequence, handles: dict) -> Self:
+        """The share with what a step has left for it, and with the nodes that hold what the next will read."""
+        share = replace(self, replies=replies, **handles)
+        if share.measures is not None:
+            return replace(share, nodes=self.scratch.holders(share.measures))
+        nearest = self.scratch.holders(share.ids)
+        return replace(share, nodes=sorted(self.nodes, key=lambda node: node not in nearest))
 
     def at(self, access: object) -> Self:
         return replace(
@@ -89,11 +124,24 @@ class _Job(NamedTuple):
     def rows(self, share: _Share) -> Iterator[Rows]:
         return (rows for piece in share.pieces for rows in result_rows(piece, self.k, bool(self.scoring)))
 
+    def lists(self, share: _Share, ids: np.ndarray) -> Iterator[tuple[Rows, _Places]]:
+        finder = _Finder(ids, share.rows)
+        for rows in (block for batch in self.rows(share) for block in batch.in_blocks()):
+            yield rows, _Places(finder.find(rows.ids), finder.find(rows.neighbors))
+
     def offer(self, share: _Share, name: str, ids: np.ndarray, values: np.ndarray) -> list:
         return shuffle.offer(share.scratch, f"{name}-{share.number}", ids, values, self.digit)
 
     def receive(self, share: _Share, ids: np.ndarray) -> np.ndarray:
         return shuffle.receive(share.scratch, ids, share.replies, self.digit)
+
+
+class _Scored(NamedTuple):
+    """Some rows without their lists."""
+
+    ids: np.ndarray
+    scores: np.ndarray
+    reasons: np.ndarray
 
 
 class _Fault(NamedTuple):
@@ -126,12 +174,12 @@ def check_links(
     memory: int = STEP_BYTES,
 ) -> None:
     """Raises `WrongResultError` if an id has two rows, a list names an id that has none, or a score or a reason
-    does not follow from the lists. `check` must have passed: it shows that the rows' ids are those of the input.
+    does not follow from the lists. `check` must pass too: it shows that the rows' ids are those of the input.
 
     `memory` is about what a step may take for one share or bucket, if no piece has more than `rows_that_fit`."""
     points = sum(piece.rows for piece in results)
     job = _Job(k, scoring, 2 if metric == "cosine" else 1, points, shuffle.Digit.first(points, memory))
-    rows_max = min(_SHARE_ROWS, points // THREADS + 1, rows_that_fit(memory, k))
+    rows_max = min(SHARE_ROWS, points // THREADS + 1, rows_that_fit(memory, k))
     shares = _deal([piece for piece in results if piece.rows], rows_max, scratch)
 
     def run(step: Callable[..., _Step], *arguments) -> np.ndarray:
@@ -149,7 +197,7 @@ def check_links(
             name, are_rows = f"reply{step.__name__}", step is _offer_k_distances
             replies = shuffle.exchange(scratch, name, [offers], job.digit, spread, are_rows)
         for done, own in zip(steps, replies, strict=True):
-            shares[done.number] = replace(shares[done.number], replies=own, **done.handles)
+            shares[done.number] = shares[done.number].after(own, done.handles)
         return histograms
 
     run(_measure, run(_offer_k_distances))
@@ -186,11 +234,10 @@ def _offer_k_distances(share: _Share, job: _Job) -> _Step:
     own, k_distances, named = [], [], []
     for rows in job.rows(share):
         own.append(rows.ids.copy())
-        k_distances.append(rows.distances.max(axis=1, initial=0).clip(max=_FLOAT32.max))
-        named.append(pa.array(rows.neighbors.reshape(-1)).unique().to_numpy())
+        k_distances.append(k_distances_of(rows).clip(0, _FLOAT32.max))
+        named.append(_distinct(rows.neighbors))
     shuffle.check_distinct(np.sort(np.concatenate(own)))
-    ids, k_distances = np.sort(np.concatenate(own + named)), np.concatenate(k_distances)
-    ids = ids[np.r_[True, ids[1:] != ids[:-1]]]
+    ids, k_distances = _distinct(np.concatenate(own + named)), np.concatenate(k_distances)
     values = np.full(len(ids), ELSEWHERE, np.float32)
     values[_search(ids, np.concatenate(own))] = k_distances
     handles = {"ids": shuffle.save(share.scratch, f"ids-{share.number}", ids)}
@@ -204,12 +251,10 @@ def _measure(share: _Share, job: _Job, counts: np.ndarray) -> _Step:
     k_distances = job.receive(share, ids)
     if (k_distances == ELSEWHERE).any():
         for rows in job.rows(share):
-            _locate(rows, ids[k_distances != ELSEWHERE])
-    lists = ((rows, _locate(rows, ids)) for rows in job.rows(share))
+            _check_listed(rows, ids[k_distances != ELSEWHERE])
+    lists = job.lists(share, ids)
     if job.k and job.scoring in _COMBINED:
-        *measures, is_vouched = _combined_measures(k_distances, lists, counts, job)
-        handles = {"measures": shuffle.save(share.scratch, f"measures-{share.number}", *measures)}
-        return _Step(share.number, handles, job.offer(share, "vouched", ids, is_vouched))
+        return _offer_vouched(share, job, ids, *_combined_measures(k_distances, lists, counts, job))
     if job.k and job.scoring == "lof":
         return _Step(share.number, {}, job.offer(share, "reaches", ids, _mean_reaches(k_distances, lists)))
     scores = k_distances if job.scoring == "k-distance" else np.ones(len(ids), np.float32)
@@ -219,27 +264,44 @@ def _measure(share: _Share, job: _Job, counts: np.ndarray) -> _Step:
     return _Step(share.number, {}, faults=faults)
 
 
-@titled("ranking the measures")
+def _offer_vouched(
+    share: _Share, job: _Job, ids: np.ndarray, is_vouched: np.ndarray, columns: list[np.ndarray]
+) -> _Step:
+    """Tells of the other shares' rows that a list here vouches for, and asks about its own that none here does."""
+    own, *columns = columns
+    is_offered = is_vouched.copy()
+    is_offered[own] ^= True
+    offered, asking = ids[is_offered], np.flatnonzero(is_offered[own])
+    measures = shuffle.save(share.scratch, f"measures-{share.number}", offered, asking, ids[own], *columns)
+    offers = job.offer(share, "vouched", offered, is_vouched[is_offered].astype(np.float32))
+    return _Step(share.number, {"measures": measures}, offers)
+
+
+@titled("ranking the measures", is_light=True)
 def _drop_vouched(share: _Share, job: _Job) -> _Step:
-    vouched_far, far, local, beside = shuffle.load(share.scratch, share.measures)
-    is_vouched = job.receive(share, share.known_ids()) > 0
-    far[is_vouched], local[is_vouched], beside[is_vouched] = vouched_far[is_vouched], 0, 0
-    handles = {"measures": shuffle.save(share.scratch, f"final-{share.number}", far, local, beside)}
-    return _Step(
-        share.number, handles, histograms=np.array([_histogram(each) for each in (far, local, beside)])
+    offered, asking, ids, scores, reasons, vouched_far, *unvouched = shuffle.load(
+        share.scratch, share.measures
     )
+    alone = asking[job.receive(share, offered)[_search(offered, ids[asking])] == 0]
+    measures = vouched_far, np.zeros_like(vouched_far), np.zeros_like(vouched_far)
+    for final, values in zip(measures, unvouched, strict=True):
+        final[alone] = values[alone]
+    handles = {
+        "measures": shuffle.save(share.scratch, f"final-{share.number}", ids, scores, reasons, *measures)
+    }
+    return _Step(share.number, handles, histograms=np.array([_histogram(each) for each in measures]))
 
 
-@titled("comparing the scores")
+@titled("comparing the scores", is_light=True)
 def _compare_combined(share: _Share, job: _Job, counts: np.ndarray) -> _Step:
-    ids, (far, local, beside) = share.known_ids(), shuffle.load(share.scratch, share.measures)
-    faults = []
-    for rows in job.rows(share):
-        own = _search(ids, rows.ids)
-        as_far = np.maximum(0.75 * job.points / _ranks(far[own], counts[0]), 1)
-        as_local = 0.25 * job.points / _ranks(local[own], counts[1])
-        as_local = np.maximum(as_local, 0.125 * job.points / _ranks(beside[own], counts[2]))
-        faults += _compare(rows, np.maximum(as_far, as_local).astype(np.float32), as_local > as_far)
+    columns, faults = shuffle.load(share.scratch, share.measures), []
+    for some in _slices(len(columns[0]), _COMPARED_AT_ONCE):
+        ids, scores, reasons, far, local, beside = (column[some] for column in columns)
+        as_far = np.maximum(0.75 * job.points / _ranks(far, counts[0]), 1)
+        as_local = 0.25 * job.points / _ranks(local, counts[1])
+        as_local = np.maximum(as_local, 0.125 * job.points / _ranks(beside, counts[2]))
+        made = np.maximum(as_far, as_local).astype(np.float32)
+        faults += _compare(_Scored(ids, scores, reasons), made, as_local > as_far)
     return _Step(share.number, {}, faults=faults)
 
 
@@ -249,9 +311,8 @@ def _compare_lof(share: _Share, job: _Job) -> _Step:
     ids = share.known_ids()
     reaches = job.receive(share, ids).astype(np.float64) + _DISTANCE_FLOOR
     faults = []
-    for rows in job.rows(share):
-        places = _locate(rows, ids)
-        ratios = reaches[places.own, None] / places.of_neighbors(reaches)
+    for rows, places in job.lists(share, ids):
+        ratios = reaches[places.own, None] / reaches[places.neighbors]
         faults += _compare(rows, ratios.mean(axis=1), np.ones(len(rows.ids), bool))
     return _Step(share.number, {}, faults=faults)
 
@@ -263,7 +324,7 @@ def check_neighbors_exist(results: Sequence[Piece], points: Sequence[Piece], k: 
 
     def read(piece: Piece) -> None:
         for rows in result_rows(piece, k, False):
-            _locate(rows, ids)
+            _check_listed(rows, ids)
 
     list(in_parallel(read, [piece for piece in results if piece.rows], THREADS))
 
@@ -280,7 +341,7 @@ def _distinct_ids(pieces: Sequence[Piece]) -> np.ndarray:
     return ids
 
 
-def _compare(rows: Rows, scores: np.ndarray, is_local: np.ndarray) -> list[_Fault]:
+def _compare(rows: Rows | _Scored, scores: np.ndarray, is_local: np.ndarray) -> list[_Fault]:
     """The least fault of these rows, if they have any."""
     true, reasons = np.minimum(scores, _FLOAT32.max), is_local.astype(int)
     wrong = np.flatnonzero(~np.isclose(rows.scores, true, rtol=_SCORE_TOLERANCE, atol=_FLOAT32.tiny))
@@ -300,38 +361,42 @@ def _compare(rows: Rows, scores: np.ndarray, is_local: np.ndarray) -> list[_Faul
 def _mean_reaches(k_distances: np.ndarray, lists: Iterator[tuple[Rows, _Places]]) -> np.ndarray:
     means = np.full(len(k_distances), ELSEWHERE, np.float32)
     for rows, places in lists:
-        reaches = np.maximum(rows.distances, places.of_neighbors(k_distances)).clip(max=_FLOAT32.max)
+        reaches = np.maximum(rows.distances, k_distances[places.neighbors]).clip(max=_FLOAT32.max)
         means[places.own] = reaches.mean(axis=1, dtype=np.float64).clip(max=_FLOAT32.max)
     return means
 
 
 def _combined_measures(
     k_distances: np.ndarray, lists: Iterator[tuple[Rows, _Places]], counts: np.ndarray, job: _Job
-) -> np.ndarray:
-    """Each row's far measure if it is vouched for, its three measures if not, and whether a list here vouches for each id,
-    as docs/scores.md defines them. One changed bit in a measure can change a rank, so sums are taken in order."""
-    vouched_far, far, local, beside, is_vouched = measures = np.zeros((5, len(k_distances)), np.float32)
+) -> tuple[np.ndarray, list[np.ndarray]]:
+    """Whether a list here vouches for each id. And for each row: its place, the score and reason that it is given, its far
+    measure if it is vouched for, and its three measures if not, as docs/scores.md defines them.
+
+    One changed bit in a measure can change a rank, so sums are taken in order."""
+    is_vouched, rounded, blocks = np.zeros(len(k_distances), bool), _rounded(k_distances), []
     power, is_first = job.power, job.scoring == FIRST_COMBINED
     usual = (np.flatnonzero(_above(counts) * 10 <= counts.sum())[0].astype(np.uint32) << 16).view(np.float32)
     for rows, places in lists:
-        own, theirs = k_distances[places.own], _rounded(k_distances[places.distinct])[places.slots]
+        own, theirs = k_distances[places.own], rounded.take(places.neighbors)
         stand_in, wide = np.minimum(own, usual)[:, None], own.astype(np.float64)
-        is_group = 32**power * theirs.astype(np.float64) < stand_in
-        mean = _mean_in_order(np.where(is_group, stand_in, theirs))
+        with np.errstate(over="ignore"):  # Times a power of two, a float32 is exact or infinite.
+            is_group = 32**power * theirs < stand_in
+        grouped = _distinct(np.flatnonzero(is_group) // job.k)
+        mean = _mean_in_order(np.where(is_group, stand_in, theirs) if len(grouped) else theirs)
         is_witness = is_first | (wide < 4**power * mean)
-        is_vouched[
-            places.distinct[places.slots[(rows.distances > theirs / 2**power) & is_witness[:, None]]]
-        ] = True
+        is_vouched[places.neighbors[(rows.distances > theirs / 2**power) & is_witness[:, None]]] = True
         around = np.maximum(mean, stand_in[:, 0])
-        vouched_far[places.own] = (2 * wide - around).clip(0, _FLOAT32.max)
-        far[places.own] = (2 * wide - around + (not is_first) * (wide - around).clip(0)).clip(0, _FLOAT32.max)
-        is_apart = 32**power * _rounded(own).astype(np.float64) > usual
-        local[places.own] = is_apart * _ratio_above_one(wide, mean)
-        near = np.flatnonzero(is_apart & is_group.any(axis=1) & (not is_first))
-        beside[places.own[near]] = _ratio_above_one(
+        vouched_far, far, local, beside = measures = np.zeros((4, len(own)), np.float32)
+        vouched_far[:] = (2 * wide - around).clip(0, _FLOAT32.max)
+        far[:] = (2 * wide - around + (not is_first) * (wide - around).clip(0)).clip(0, _FLOAT32.max)
+        is_apart = 32**power * rounded[places.own].astype(np.float64) > usual
+        local[:] = is_apart * _ratio_above_one(wide, mean)
+        near = grouped[is_apart[grouped] & (not is_first)]
+        beside[near] = _ratio_above_one(
             wide[near], _mean_in_order(np.maximum(theirs[near], usual / 32**power))
         )
-    return measures
+        blocks.append((places.own, rows.scores.copy(), rows.reasons.astype(np.int8), *measures))
+    return is_vouched, [np.concatenate(column) for column in zip(*blocks, strict=True)]
 
 
 def _mean_in_order(rows: np.ndarray) -> np.ndarray:
@@ -364,21 +429,24 @@ def _ranks(values: np.ndarray, counts: np.ndarray) -> np.ndarray:
     return np.where(values > 0, ranks, np.inf)
 
 
-def _slices(count: int) -> Iterator[slice]:
-    return (slice(start, start + _MOVED_AT_ONCE) for start in range(0, count, _MOVED_AT_ONCE))
+def _slices(count: int, step: int = _MOVED_AT_ONCE) -> Iterator[slice]:
+    return (slice(start, start + step) for start in range(0, count, step))
 
 
-def _locate(rows: Rows, ids: np.ndarray) -> _Places:
-    # Adjacent rows share most of their neighbours, so each distinct one is looked up once.
-    encoded = pa.array(rows.neighbors.reshape(-1)).dictionary_encode()
-    wanted, slots = encoded.dictionary.to_numpy(), encoded.indices.to_numpy().reshape(rows.neighbors.shape)
-    distinct = _search(ids, wanted)
-    if (is_absent := ids[distinct] != wanted).any():
-        row, rank = np.argwhere(is_absent[slots])[0]
+def _distinct(ids: np.ndarray) -> np.ndarray:
+    """Each of them once, ascending. Sorting is three times as fast as Arrow's hashing."""
+    ids = np.sort(ids, axis=None)
+    return np.concatenate([ids[:1], ids[1:].compress(ids[1:] != ids[:-1])])
+
+
+def _check_listed(rows: Rows, ids: np.ndarray) -> None:
+    """Raises `WrongResultError` unless each neighbour is among the ascending `ids`."""
+    named = _distinct(rows.neighbors)
+    if len(absent := named[ids[_search(ids, named)] != named]):
+        row, rank = np.argwhere(np.isin(rows.neighbors, absent))[0]
         raise WrongResultError(
             f"id {rows.ids[row]} lists {rows.neighbors[row, rank]}, which is not in the input"
         )
-    return _Places(_search(ids, rows.ids), distinct, slots)
 
 
 def _search(ids: np.ndarray, wanted: np.ndarray) -> np.ndarray:

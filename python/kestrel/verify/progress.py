@@ -9,13 +9,17 @@ Function = TypeVar("Function", bound=Callable[..., object])
 Show = Callable[[str, int, int], None]
 
 TITLES: dict[Callable[..., object], str] = {}
+#: The functions that take so little time for a piece that a worker had better get all its pieces at once.
+LIGHT: set[Callable[..., object]] = set()
 
 
-def titled(title: str) -> Callable[[Function], Function]:
+def titled(title: str, *, is_light: bool = False) -> Callable[[Function], Function]:
     """Gives a title to a function that is spread over pieces."""
 
     def register(function: Function) -> Function:
         TITLES[function] = title
+        if is_light:
+            LIGHT.add(function)
         return function
 
     return register

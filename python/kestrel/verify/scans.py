@@ -23,6 +23,7 @@ SCORE_COLUMNS = ["score", "reason"]
 REASONS = ("far", "local")
 #: The Python between NumPy's calls keeps more threads than this from helping.
 THREADS = min(16, os.cpu_count() or 1)
+_BLOCK_ENTRIES = 1 << 16
 
 
 class Piece(Protocol):
@@ -45,9 +46,14 @@ class Rows(NamedTuple):
     #: Positions in `REASONS`, or -1 for any other value. All 0 if the result has no scores.
     reasons: np.ndarray
 
-    def take(self, index: np.ndarray) -> "Rows":
+    def take(self, index: np.ndarray | slice) -> "Rows":
         """The rows that `index` picks."""
         return Rows(*(column[index] for column in self))
+
+    def in_blocks(self) -> Iterator["Rows"]:
+        """The same rows, so few at a time that the arrays made from their lists stay in a cache."""
+        step = 1 + _BLOCK_ENTRIES // max(1, self.neighbors.shape[1])
+        return (self.take(slice(start, start + step)) for start in range(0, len(self.ids), step))
 
     @staticmethod
     def join(parts: list["Rows"]) -> "Rows":
@@ -243,9 +249,12 @@ def summarize_result(piece: Piece, claims: Claims, draw: Draw) -> Summary:
     """Checks the form of every row, hashes it, and chooses the rows to compare."""
     summaries = []
     for rows in result_rows(piece, claims.k, bool(claims.scoring)):
-        _check_form(rows, claims.has_queries)
+        digest = np.zeros(2, np.uint64)
+        for block in rows.in_blocks():
+            _check_form(block, claims.has_queries)
+            if claims.digest:
+                digest += _digest(block)
         drawn = rows.take(draw.below(draw.hashes(rows.ids), draw.sample_share))
-        digest = _digest(rows) if claims.digest else np.zeros(2, np.uint64)
         far, leaders = (
             farthest(rows, draw.farthest_count),
             Leaders.among([Leaders(rows.ids, rows.scores)], draw.top_count),
@@ -254,26 +263,29 @@ def summarize_result(piece: Piece, claims: Claims, draw: Draw) -> Summary:
     return Summary.join(summaries, draw)
 
 
-@titled("reading the top outliers' lists")
-def pick_rows(piece: Piece, claims: Claims, wanted: np.ndarray) -> Rows:
+@titled("reading the top outliers' lists", is_light=True)
+def pick_rows(piece: Piece, claims: Claims, wanted: np.ndarray) -> list[Rows]:
     """The rows of the ids in `wanted`."""
-    batches = result_rows(piece, claims.k, bool(claims.scoring))
-    return Rows.join([rows.take(_is_in(rows.ids, wanted)) for rows in batches])
+    piece = piece.narrowed_to(wanted) if hasattr(piece, "narrowed_to") else piece
+    picked = (
+        rows.take(is_in(rows.ids, wanted)) for rows in result_rows(piece, claims.k, bool(claims.scoring))
+    )
+    return [rows for rows in picked if len(rows.ids)]
 
 
-@titled("reading the input's ids")
+@titled("reading the input's ids", is_light=True)
 def summarize_input(piece: Piece, wanted: np.ndarray, draw: Draw) -> tuple[Census, np.ndarray, np.ndarray]:
     """The ids' census, and the ids and vectors of the points in `wanted`."""
     censuses, ids_found, vectors_found = [], [], []
     for ids, vectors in _points(piece):
         censuses.append(Census.of(ids, draw))
-        found = _is_in(ids, wanted)
+        found = is_in(ids, wanted)
         ids_found.append(ids[found])
         vectors_found.append(vectors[found])
     return Census.join(censuses), np.concatenate(ids_found), np.concatenate(vectors_found)
 
 
-@titled("comparing the kept columns' ids")
+@titled("comparing the kept columns' ids", is_light=True)
 def count_ids(piece: Piece, draw: Draw) -> Census:
     """The census of a piece's first column."""
     nothing = Census.of(np.zeros(0, np.uint64), draw)
@@ -286,13 +298,19 @@ def search_input(piece: Piece, queries: nearest.Queries, k: int) -> nearest.Pair
     return nearest.nearest([nearest.scan(queries, *points, k) for points in _points(piece)], k)
 
 
+def k_distances_of(rows: Rows) -> np.ndarray:
+    """The distance of each row's last neighbour, or 0 if it has none."""
+    return rows.distances[:, -1] if rows.distances.size else np.zeros(len(rows.ids), np.float32)
+
+
 def farthest(rows: Rows, count: int) -> Rows:
     """Outliers search the widest, and are what the lists are wanted for."""
-    reach = rows.distances.max(axis=1, initial=0)
+    reach = k_distances_of(rows)
     return rows.take(np.argpartition(reach, -count)[-count:]) if len(reach) > count else rows
 
 
-def _is_in(ids: np.ndarray, wanted: np.ndarray) -> np.ndarray:
+def is_in(ids: np.ndarray, wanted: np.ndarray) -> np.ndarray:
+    """Which of `ids` are among the `wanted`."""
     return pc.is_in(pa.array(ids), pa.array(wanted)).to_numpy(zero_copy_only=False)
 
 

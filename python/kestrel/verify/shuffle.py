@@ -22,9 +22,9 @@ from kestrel.errors import WrongResultError
 from kestrel.verify.progress import titled
 from kestrel.verify.scans import mix
 
-#: A bucket is joined in memory, which takes about `_POINT_BYTES` for each of its points. It has no more than one
-#: node holds of a large job, so that every node gets one.
-_BUCKET_POINTS = 1 << 21
+#: A bucket is joined in memory, which takes about `_POINT_BYTES` for each of its points. It has a few more than one
+#: node holds of a large job, so that a step takes one call for each node, and can do without the busiest.
+_BUCKET_POINTS = 1 << 22
 _POINT_BYTES = 100
 #: The most files that one worker or relay offers. Up to this many buckets need no relays, and its square need one level.
 _FAN_OUT_MAX = 40
@@ -42,6 +42,9 @@ class Scratch(Protocol):
 
     def get(self, handle: object) -> bytes:
         """What `put` stored under that handle."""
+
+    def holders(self, handle: object) -> Sequence[str]:
+        """The nodes on which a step that reads the file had best run."""
 
     def release(self, handle: object) -> None:
         """Says that the file will not be read again, unless a step is repeated after a worker's death."""
@@ -64,6 +67,10 @@ class LocalScratch:
     def get(self, handle: Path) -> bytes:
         """Reads the file."""
         return handle.read_bytes()
+
+    def holders(self, _handle: Path) -> Sequence[str]:
+        """None, since there are no nodes."""
+        return ()
 
     def release(self, handle: Path) -> None:
         """Deletes the file, to free the disk early."""
@@ -108,25 +115,34 @@ class Digit(NamedTuple):
         digits = next(count for count in itertools.count(1) if _FAN_OUT_MAX**count >= buckets)
         return Digit(next(base for base in itertools.count(1) if base**digits >= buckets), digits - 1)
 
-    def divide(self, ids: np.ndarray) -> list[np.ndarray]:
-        """For each value of the digit, the places of the ids that have it."""
-        values = (mix(ids) // np.uint64(self.base**self.place) % np.uint64(self.base)).astype(np.uint8)
-        ends = np.bincount(values, minlength=self.base).cumsum()
-        return np.split(np.argsort(values, kind="stable"), ends[:-1])
+    def of(self, ids: np.ndarray) -> np.ndarray:
+        """Its value for each id."""
+        buckets = (mix(ids) >> np.uint64(32)).astype(np.uint32) // np.uint32(self.base**self.place)
+        return (buckets - buckets // np.uint32(self.base) * np.uint32(self.base)).astype(np.uint8)
 
 
 def offer(scratch: Scratch, name: str, ids: np.ndarray, values: np.ndarray, digit: Digit) -> list:
     """One worker's first step. Returns the handle of its offer for each value of the digit."""
-    shares = enumerate(digit.divide(ids))
+    return _offer_by(scratch, name, ids, values, digit.of(ids), digit.base)
+
+
+def _offer_by(
+    scratch: Scratch, name: str, ids: np.ndarray, values: np.ndarray, digits: np.ndarray, base: int
+) -> list:
+    ends = np.bincount(digits, minlength=base).cumsum()
+    shares = enumerate(np.split(np.argsort(digits, kind="stable"), ends[:-1]))
     return [save(scratch, f"{name}-{number}", ids[places], values[places]) for number, places in shares]
 
 
 def receive(scratch: Scratch, ids: np.ndarray, replies: Sequence, digit: Digit) -> np.ndarray:
     """Its last step: the greatest value for each of the same `ids`, given the reply to each of its offers."""
-    values = np.empty(len(ids), np.float32)
+    return _receive_by(scratch, digit.of(ids), replies)
+
+
+def _receive_by(scratch: Scratch, digits: np.ndarray, replies: Sequence) -> np.ndarray:
+    values = np.empty(len(digits), np.float32)
     answers = in_parallel(lambda handle: load(scratch, handle)[0], replies)
-    for places, answer in zip(digit.divide(ids), answers, strict=True):
-        values[places] = answer
+    values[np.argsort(digits, kind="stable")] = np.concatenate(list(answers))
     return values
 
 
@@ -161,8 +177,8 @@ def exchange(
         answered = zip(
             buckets, passed, exchange(scratch, name, relays, following, spread, are_rows), strict=True
         )
-        buckets = [replace(bucket, passed=ids, files=files) for bucket, ids, files in answered]
-        answers = spread(_pass_back, buckets, following)
+        buckets = [replace(bucket, passed=digits, files=files) for bucket, digits, files in answered]
+        answers = spread(_pass_back, buckets)
     else:
         answers = spread(_join, buckets, are_rows)
     replies = dict(zip(takers, answers, strict=True))
@@ -181,10 +197,15 @@ class Bucket:
     scratch: Scratch
     #: The offers to it; or for a relay on the way back, the replies to its own.
     files: Sequence
-    #: The handle of the ids that a relay has passed on, and of where each sender's end.
+    #: The handle of the digit of each id that a relay has passed on, and of where each sender's ids end.
     passed: object = None
     rows = _BUCKET_POINTS
-    nodes = ()
+    is_worth_fetching = True
+
+    @property
+    def nodes(self) -> Sequence[str]:
+        """Where it had best run."""
+        return self.scratch.holders(self.passed) if self.passed else ()
 
     def at(self, access: object) -> Self:
         """The same bucket, as read from the process that has `access`."""
@@ -206,14 +227,15 @@ class Bucket:
 @titled("passing ids on")
 def _pass_on(relay: Bucket, digit: Digit) -> tuple[object, list[object]]:
     ids, values, ends = relay.gather()
-    passed = save(relay.scratch, f"{relay.name}-ids", ids, ends)
-    return passed, offer(relay.scratch, f"{relay.name}-on", ids, values, digit)
+    digits = digit.of(ids)
+    passed = save(relay.scratch, f"{relay.name}-digits", digits, ends)
+    return passed, _offer_by(relay.scratch, f"{relay.name}-on", ids, values, digits, digit.base)
 
 
 @titled("passing replies back")
-def _pass_back(relay: Bucket, digit: Digit) -> list[object]:
-    ids, ends = load(relay.scratch, relay.passed)
-    return relay.reply(receive(relay.scratch, ids, relay.files, digit), ends)
+def _pass_back(relay: Bucket) -> list[object]:
+    digits, ends = load(relay.scratch, relay.passed)
+    return relay.reply(_receive_by(relay.scratch, digits, relay.files), ends)
 
 
 @titled("joining rows by id")

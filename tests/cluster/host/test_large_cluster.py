@@ -63,6 +63,7 @@ def test_the_nodes_beside_etcd_the_head_and_the_coordinator_get_no_tasks(cluster
     spared = {coordinator(cluster), *(f"{host}-0" for host in hosts)}
     report = kestrel.connect(cluster.file).run("cards", "spared", k=3, regions=12).report
     assert {span["node"] for span in report["timeline"]}.isdisjoint(spared)
+    assert "every neighbour exists" in cluster.kestrel("verify", "spared").stdout
 
 
 def test_a_host_with_spare_cores_spares_no_node_for_etcd_or_the_head(cluster):

@@ -1,5 +1,6 @@
 """`kestrel verify` goes round one sick node, keeps to the nodes' memory, and always ends."""
 
+import contextlib
 import itertools
 import os
 import signal
@@ -9,9 +10,10 @@ import numpy as np
 import pyarrow as pa
 from kestrel import errors
 from kestrel.cluster.catalog import catalog, keys
-from kestrel.cluster.catalog.manifest import Manifest, is_shard
+from kestrel.cluster.catalog.manifest import Manifest, is_shard, pack
 from kestrel.cluster.etcd import Session
 from kestrel.cluster.verify.service import REQUESTS, VERIFIER
+from kestrel.cluster.verify.stored import Access
 from kestrel.core.system import Process
 
 NO_MAINTENANCE = {"scrub_mib_per_second": 0.001, "maintenance_seconds": 1000}
@@ -161,3 +163,35 @@ def test_rows_without_kept_values_are_caught_on_the_nodes_and_here(start_rig):
     for where in ([], ["--here"]):
         wrong = rig.kestrel("verify", "nightly", *where, check=False)
         assert wrong.returncode == errors.WrongResultError.exit_code and "kept columns" in wrong.stderr
+
+
+def test_a_copy_that_is_damaged_past_its_footer_is_gone_round_unless_all_are(start_rig):
+    rig = start_rig(2, **NO_MAINTENANCE)
+    rig.client.ingest("cards", np.random.default_rng(0).random((60_000, 3), np.float32))
+    rig.client.run("cards", "nightly", 20, regions=1)
+    folder = catalog.committed(rig.etcd, "nightly")[0].folder
+    file = max(catalog.locate(rig.etcd, folder), key=lambda file: file.size)
+    rig.flip_a_bit(file.nodes[0], file.path(folder))
+    read = Access(rig.config, file.nodes[0]).open(folder, "the result", file).read()
+    assert read.equals(Access(rig.config).open(folder, "the result", file).read())
+
+    for node in file.nodes[::-1]:
+        with contextlib.suppress(
+            FileNotFoundError
+        ):  # The first has been set aside, and may have been made again.
+            rig.flip_a_bit(node, file.path(folder))
+    assert rig.kestrel("verify", "nightly", check=False).returncode == errors.DataLostError.exit_code
+
+
+def test_the_nodes_name_faults_in_the_documented_order_though_the_checks_run_together(start_rig):
+    rig = with_a_result(start_rig(2, **NO_MAINTENANCE))
+    report = catalog.committed(rig.etcd, "nightly")[1]
+    for change, fault in [
+        ({"scores": "k-distance"}, "the score of id"),
+        ({"digest": "0" * 32}, "the rows have the digest"),
+        ({"k": 3}, "does not have 3 neighbors"),
+    ]:
+        report |= change
+        rig.etcd.put(keys.report("nightly"), pack(report))
+        wrong = rig.kestrel("verify", "nightly", check=False)
+        assert wrong.returncode == errors.WrongResultError.exit_code and fault in wrong.stderr

@@ -16,6 +16,10 @@ class Placed(Protocol):
     def nodes(self) -> Sequence[str]:
         """Its holders."""
 
+    @property
+    def is_worth_fetching(self) -> bool:
+        """Whether another node should take it while a holder is at work. A small part of a large file is not."""
+
 
 def deal(
     pieces: Mapping[int, Placed], idle: Collection[str], rows_max: float, busy: Collection[str] = ()
@@ -24,12 +28,17 @@ def deal(
 
     A node takes the pieces that it wrote, since a job spreads those evenly, and then those of which it has a copy.
     Only a node that has neither fetches another's. Fetching a result file takes longer than checking it, so the
-    `busy` nodes, which should soon be idle, keep what they would take next.
+    `busy` nodes, which should soon be idle, keep what they would take next, and all that is not worth fetching.
     """
     waiting = dict(sorted(pieces.items(), key=lambda item: -item[1].rows))
     now, later = _Turn(waiting, rows_max), _Turn(waiting, rows_max)
     now.give_own(idle)
-    later.give_own({*busy, *now.shares})
+    if len(now.shares) == len(idle):
+        return dict(now.shares)
+    later.give_own(at_work := {*busy, *now.shares})
+    for place, piece in list(waiting.items()):
+        if not piece.is_worth_fetching and not at_work.isdisjoint(piece.nodes):
+            del waiting[place]
     for node in [node for node in idle if node not in now.shares]:
         while waiting and now.give(node, next(iter(waiting))):
             pass

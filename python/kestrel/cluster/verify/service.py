@@ -12,6 +12,7 @@ import logging
 import threading
 import time
 from collections.abc import Callable, Iterator
+from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 
 from kestrel import errors
@@ -37,6 +38,8 @@ _VERIFIERS_MAX = 4
 _JOINS_MAX = 4
 #: How much of the smallest node's memory one step of the join may take. A job's tasks may be running beside it.
 _MEMORY_SHARE = 0.25
+#: A larger result file is cut into pieces, so that its other holder can take some from a slow one.
+_SPAN_ROWS_MAX = 1 << 21
 #: Starts the names of the temporary folders.
 _PURPOSE = "verify"
 
@@ -132,18 +135,15 @@ def _publishing(etcd: Etcd, lease: int) -> Iterator[Show]:
 
 def _answer(context: Context, entry: Entry, is_wanted: Callable[[], bool]) -> dict:
     from kestrel.cluster.verify.spread import OnWorkers
-    from kestrel.cluster.verify.stored import check_job, check_kept_ids
     from kestrel.verify.check import Effort
 
     job = entry.value["job"]
     try:
         effort = Effort(**schema.split(Effort, entry.value)[0])
         with _publishing(context.etcd, entry.lease) as show:
-            spread = OnWorkers(context, is_wanted, show)
-            verdict = check_job(context.etcd, job, effort, spread)
-            if not effort.quick:
-                _check_links(context, job, verdict, spread)
-                check_kept_ids(context.etcd, job, spread)
+            is_over = threading.Event()
+            spread = OnWorkers(context, lambda: is_wanted() and not is_over.is_set(), show)
+            verdict = _check(context, job, effort, spread, is_over)
     except KestrelError as error:
         return _failure(error)
     except Exception as error:
@@ -151,12 +151,38 @@ def _answer(context: Context, entry: Entry, is_wanted: Callable[[], bool]) -> di
         return _failure(KestrelError(f"the verification broke down: {error!r}"))
     finally:
         _close_folders(context)
-    return dataclasses.asdict(verdict)
+    return dataclasses.asdict(verdict) | {"timings": spread.timings()}
 
 
-def _check_links(context: Context, job: str, verdict, spread: Callable) -> None:
+def _check(context: Context, job: str, effort, spread: Callable, is_over: threading.Event):
+    """Runs every check, and sets `is_over` once the outcome is known.
+
+    The join has many short passes, and brute force fills its waits. The passes that lead up to brute force go first, so
+    that it can. A fault that the join finds is named only if there is no other."""
+    from kestrel.cluster.verify.spread import Turn
+    from kestrel.cluster.verify.stored import check_job, check_kept_ids
+    from kestrel.verify.scans import search_input
+
+    def around_the_join(function: Callable, *arguments):
+        return spread(function, *arguments, turn=Turn.LAST if function is search_input else Turn.FIRST)
+
+    if effort.quick:
+        return check_job(context.etcd, job, effort, spread, _SPAN_ROWS_MAX)
+    with ThreadPoolExecutor(1, "verifier's join") as pool:
+        links = pool.submit(_check_links, context, job, spread)
+        try:
+            verdict = check_job(context.etcd, job, effort, around_the_join, _SPAN_ROWS_MAX)
+            links.result()
+            check_kept_ids(context.etcd, job, spread)
+        finally:
+            is_over.set()
+    return verdict
+
+
+def _check_links(context: Context, job: str, spread: Callable) -> None:
     """Its temporary files have one copy, so it starts again, without the nodes at fault, if one cannot be read."""
     from kestrel.cluster.verify.stored import ScratchLost, StoredScratch, check_job_links
+    from kestrel.verify.links import SHARE_ROWS
 
     members = context.membership.members().values()
     memory = int(_MEMORY_SHARE * min((member.memory for member in members), default=context.node.memory))
@@ -164,7 +190,7 @@ def _check_links(context: Context, job: str, verdict, spread: Callable) -> None:
         folder = catalog.new_folder(_PURPOSE)
         context.etcd.txn(then=catalog.open_folder(folder, lease=context.session.id), idempotent=True)
         try:
-            return check_job_links(context.etcd, job, verdict, spread, StoredScratch(folder), memory)
+            return check_job_links(context.etcd, job, spread, StoredScratch(folder), memory, SHARE_ROWS)
         except ScratchLost:
             if not attempts_left:
                 raise

@@ -2,13 +2,16 @@
 
 import contextlib
 import ctypes
+import io
 import itertools
 import pickle
 import secrets
+import sys
 import tempfile
 import zlib
 from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass, replace
+from functools import partial
 from typing import Self
 
 import numpy as np
@@ -28,11 +31,14 @@ from kestrel.errors import NotFoundError, UnavailableError, WrongResultError
 from kestrel.verify.check import Effort, Spread, Verdict, check, spread_on_threads
 from kestrel.verify.links import STEP_BYTES, check_links, rows_that_fit
 from kestrel.verify.progress import Show
-from kestrel.verify.scans import RESULT_COLUMNS, SCORE_COLUMNS, Census, Claims, Draw, count_ids
+from kestrel.verify.scans import RESULT_COLUMNS, SCORE_COLUMNS, Census, Claims, Draw, count_ids, is_in
 from kestrel.verify.shuffle import LocalScratch, Scratch
 
 #: A batch has about this many values at most, however long its vectors or its lists are.
 _BATCH_VALUES = 1 << 21
+#: A store verifies this many bytes at a time, so reading fewer would save nothing.
+_READ_BYTES_MIN = 512 << 10
+_REMEDY = "the job cannot be verified"
 #: Where a temporary file is: its node, that node's endpoint, and its name.
 Handle = tuple[str, str, str]
 
@@ -49,14 +55,14 @@ class Access:
     """How one process reaches stored files: its own node's disk if it has one, and else the network."""
 
     def __init__(self, config: Config, node: str | None = None):
-        self._config, self._etcd = config, connect(config)
+        self._config, self._etcd = config, None if node else connect(config)
         self._disk = node and _native.StoreFolder(config.node(node).dir, config.disk_stall_seconds)
         self._folders: dict[str, SealedFolder] = {}
         self._node, self._client = node, config.store_client()
 
     def put(self, name: str, data: bytes) -> Handle:
         """Stores a file on this node. Returns what `get` needs to find it from any other."""
-        self._disk.put(name, data)
+        self._disk.put(name, data, durable=False)
         return self._node, self._config.node(self._node).endpoint, name
 
     def get(self, node: str, endpoint: str, name: str) -> bytes:
@@ -71,11 +77,16 @@ class Access:
         reads.note()
         return data
 
-    def read(self, folder: str, owner: str, file: DurableFile) -> bytes | _native.Blob:
-        """A durable file: from this node's disk if it is good there, and else from another holder."""
+    def open(self, folder: str, owner: str, file: DurableFile) -> pq.ParquetFile:
+        """A durable file: on this node's disk for as long as it is good there, and else from another holder."""
+        fetch = partial(self._fetch, folder, owner, file)
+        if not self._disk:
+            return pq.ParquetFile(pa.BufferReader(fetch()))
+        read_here = partial(self._disk.get_range, file.path(folder), file.checksum)
+        return pq.ParquetFile(_NearestCopy(file.size, read_here, fetch), pre_buffer=False)
+
+    def _fetch(self, folder: str, owner: str, file: DurableFile) -> bytes:
         if self._disk:
-            with contextlib.suppress(_native.StoreError):
-                return self._disk.get_uncopied(file.path(folder), file.checksum)
             # Any idle worker may come here, so it asks etcd where the file is only if these holders fail.
             known = self._config.nodes
             if peers := [
@@ -83,10 +94,44 @@ class Access:
             ]:
                 with contextlib.suppress(_native.StoreError):
                     return self._client.get(peers, file.path(folder), file.checksum)
+            # A node's access may outlive a restore of the catalog, and any list of a folder's holders.
+            return SealedFolder(self._config, connect(self._config), folder, owner, _REMEDY).fetch(file)
         if folder not in self._folders:
-            remedy = "the job cannot be verified"
-            self._folders[folder] = SealedFolder(self._config, self._etcd, folder, owner, remedy)
+            self._folders[folder] = SealedFolder(self._config, self._etcd, folder, owner, _REMEDY)
         return self._folders[folder].fetch(file)
+
+
+class _NearestCopy(io.RawIOBase):
+    """Reads only the ranges that are asked for from the node's own copy. If that fails, it fetches a whole one."""
+
+    def __init__(self, size: int, read_here: Callable[[int, int], _native.Blob], fetch: Callable[[], bytes]):
+        self._size, self._read_here, self._fetch = size, read_here, fetch
+        self._position = 0
+        #: The bytes that were read last, and where they begin.
+        self._held, self._held_from = memoryview(b""), 0
+
+    def readable(self) -> bool:
+        return True
+
+    def tell(self) -> int:
+        return self._position
+
+    def seek(self, offset: int, whence: int = io.SEEK_SET) -> int:
+        self._position = (
+            offset + {io.SEEK_SET: 0, io.SEEK_CUR: self._position, io.SEEK_END: self._size}[whence]
+        )
+        return self._position
+
+    def read(self, count: int) -> _native.Blob | memoryview:
+        start, self._position = self._position, min(self._size, self._position + count)
+        if start < self._held_from or self._position > self._held_from + len(self._held):
+            try:
+                length = min(max(count, _READ_BYTES_MIN), self._size - start)
+                self._held, self._held_from = memoryview(self._read_here(start, length)), start
+            except _native.StoreError:
+                self._held, self._held_from = memoryview(self._fetch()), 0
+            reads.note()
+        return self._held[start - self._held_from : self._position - self._held_from]
 
 
 @dataclass(frozen=True)
@@ -104,6 +149,10 @@ class StoredScratch:
     def get(self, handle: Handle) -> bytes:
         """What `put` stored under that handle."""
         return self.access.get(*handle)
+
+    def holders(self, handle: Handle) -> Sequence[str]:
+        """The node that stored it."""
+        return handle[:1]
 
     def release(self, _handle: Handle) -> None:
         """Does nothing: garbage collection removes the whole folder afterwards."""
@@ -128,6 +177,8 @@ class StoredPiece:
     access: Access | None = None
     #: The ids of rows that the job left out, as repeats of an earlier batch's.
     repeats: Sequence[int] = ()
+    #: If given, only the row groups that have one of these ids are read.
+    wanted: np.ndarray | None = None
 
     @property
     def rows(self) -> int:
@@ -139,9 +190,18 @@ class StoredPiece:
         """The nodes that hold it, where a scan of it had best run."""
         return self.file.nodes
 
+    @property
+    def is_worth_fetching(self) -> bool:
+        """Only a whole file is, since a file is fetched whole."""
+        return not self.span or len(self.span) == self.file.rows
+
     def at(self, access: Access) -> Self:
         """The same piece, as read from the process that has `access`."""
         return replace(self, access=access)
+
+    def narrowed_to(self, ids: np.ndarray) -> Self:
+        """The same piece, less many of the rows that have none of these ids."""
+        return replace(self, wanted=ids)
 
     def split(self, rows_max: int) -> list[Self]:
         """The whole file as even pieces of at most `rows_max` rows."""
@@ -151,18 +211,27 @@ class StoredPiece:
 
     def batches(self) -> Iterator[pa.RecordBatch]:
         """Its rows, with any scores from their sidecar beside them."""
-        scores = self.scores and self._open(self.scores).read(SCORE_COLUMNS, use_threads=False)
-        if self.scores and len(scores) != self.file.rows:
-            raise WrongResultError(
-                f"{self.file.name} has {self.file.rows:,} rows, and {len(scores):,} scores"
-            )
+        first, scores = self._read_scores() if self.scores else (0, None)
         for start, batch in self._read():
             for name in SCORE_COLUMNS if self.scores else ():
-                batch = batch.append_column(name, scores[name].slice(start, len(batch)).combine_chunks())
+                batch = batch.append_column(
+                    name, scores[name].slice(start - first, len(batch)).combine_chunks()
+                )
             if self.repeats:
                 batch = batch.filter(~np.isin(batch["id"].to_numpy(), np.array(self.repeats, np.uint64)))
             if len(batch):
                 yield batch
+
+    def _read_scores(self) -> tuple[int, pa.Table]:
+        """The row groups of the sidecar that hold its scores, after the position of their first row."""
+        file, span = self._open(self.scores), self.span or range(self.file.rows)
+        if (count := file.metadata.num_rows) != self.file.rows:
+            raise WrongResultError(f"{self.file.name} has {self.file.rows:,} rows, and {count:,} scores")
+        bounds = np.cumsum(
+            [0, *(file.metadata.row_group(number).num_rows for number in range(file.num_row_groups))]
+        )
+        first, stop = np.searchsorted(bounds, span.start, "right") - 1, np.searchsorted(bounds, span.stop)
+        return int(bounds[first]), file.read_row_groups(range(first, stop), SCORE_COLUMNS, use_threads=False)
 
     def _read(self) -> Iterator[tuple[int, pa.RecordBatch]]:
         """Each batch, with the position in the file of its first row."""
@@ -170,7 +239,7 @@ class StoredPiece:
         span = self.span or range(file.metadata.num_rows)
         for number in range(file.num_row_groups):
             group = file.metadata.row_group(number)
-            if start >= span.stop or start + group.num_rows <= span.start:
+            if start >= span.stop or start + group.num_rows <= span.start or not self._wants(file, number):
                 start += group.num_rows
                 continue
             values = sum(group.column(leaf).num_values for leaf in range(group.num_columns))
@@ -181,28 +250,40 @@ class StoredPiece:
                     yield first, batch.slice(first - start, stop - first)
                 start += len(batch)
 
+    def _wants(self, file: pq.ParquetFile, group: int) -> bool:
+        if self.wanted is None:
+            return True
+        ids = file.read_row_group(group, ["id"], use_threads=False)["id"]
+        return is_in(ids.cast(pa.uint64()).to_numpy(), self.wanted).any()
+
     def _open(self, file: DurableFile) -> pq.ParquetFile:
-        data = self.access.read(self.folder, self.owner, file)
-        reads.note()
-        return pq.ParquetFile(pa.BufferReader(pa.py_buffer(data)))
+        return self.access.open(self.folder, self.owner, file)
 
 
-def check_job(etcd: Etcd, job: str, effort: Effort, spread: Spread) -> Verdict:
-    """Runs `check` on a committed job, wherever `spread` sends its passes."""
+def check_job(etcd: Etcd, job: str, effort: Effort, spread: Spread, rows_max: int = sys.maxsize) -> Verdict:
+    """Runs `check` on a committed job, wherever `spread` sends its passes. It cuts up result files of over `rows_max` rows."""
     record, report = catalog.committed(etcd, job)
     inputs = [piece for piece in _batch_pieces(etcd, report, ["id", "vector"]) if is_shard(piece.file)]
-    verdict = check(inputs, _result_pieces(etcd, record), Claims.of(report), effort, spread)
+    results = [piece for whole in _result_pieces(etcd, record) for piece in whole.split(rows_max)]
+    verdict = check(inputs, results, Claims.of(report), effort, spread)
     return replace(verdict, kept_unchecked=tuple(report.get("kept") or ()))
 
 
 def check_job_links(
-    etcd: Etcd, job: str, verdict: Verdict, spread: Spread, scratch: Scratch, memory: int = STEP_BYTES
+    etcd: Etcd,
+    job: str,
+    spread: Spread,
+    scratch: Scratch,
+    memory: int = STEP_BYTES,
+    rows_max: int = sys.maxsize,
 ) -> None:
-    """Runs `check_links` on a job that has passed `check_job`."""
+    """Runs `check_links` on a job. What it finds counts only if the job passes `check_job`."""
     record, report = catalog.committed(etcd, job)
-    rows_max = rows_that_fit(memory, verdict.k)
-    pieces = [piece for whole in _result_pieces(etcd, record) for piece in whole.split(rows_max)]
-    check_links(pieces, verdict.k, verdict.scoring, Claims.of(report).metric, spread, scratch, memory)
+    claims, files = Claims.of(report), _result_pieces(etcd, record)
+    k = min(claims.k, sum(file.rows for file in files) - 1)
+    rows_max = min(rows_max, rows_that_fit(memory, k))
+    pieces = [piece for whole in files for piece in whole.split(rows_max)]
+    check_links(pieces, k, claims.scoring, claims.metric, spread, scratch, memory)
 
 
 def check_job_here(config: Config, etcd: Etcd, job: str, effort: Effort, show: Show) -> Verdict:
@@ -215,7 +296,7 @@ def check_job_here(config: Config, etcd: Etcd, job: str, effort: Effort, show: S
     verdict = check_job(etcd, job, effort, spread)
     if not effort.quick:
         with tempfile.TemporaryDirectory(prefix="kestrel-") as folder:
-            check_job_links(etcd, job, verdict, spread, LocalScratch(folder))
+            check_job_links(etcd, job, spread, LocalScratch(folder))
         check_kept_ids(etcd, job, spread)
     return verdict
 
@@ -275,29 +356,35 @@ def _result_pieces(etcd: Etcd, record: Result) -> list[StoredPiece]:
     ]
 
 
-def scan_on_node(config: Config, node: str, function: Callable, pieces: Sequence, arguments: tuple):
+#: A worker's access lasts as long as it does, since a step of the join would otherwise dial dozens of peers anew.
+_accesses: dict[str, Access] = {}
+
+
+def scan_on_node(config: Config, node: str, function: Callable, pieces: Sequence, arguments: bytes):
     """Runs in a node's worker. Returns the answer for each piece, or the `WrongResultError` that it raised, packed."""
-    access, answers = Access(config, node), []
+    if node not in _accesses:
+        _accesses[node] = Access(config, node)
+    access, arguments, answers = _accesses[node], unpacked(arguments), []
     for piece in pieces:
         _release_freed_memory()
         try:
-            answers.append(_packed(function(piece.at(access), *arguments)))
+            answers.append(packed(function(piece.at(access), *arguments)))
         except WrongResultError as error:
-            answers.append(_packed(error))
+            answers.append(packed(error))
         except _native.StoreError as error:
             raise explain(f"{node} cannot store a file of the verification", [error]) from None
     _release_freed_memory()
     return answers
 
 
-def _packed(answer: object) -> bytes:
+def packed(answer: object) -> bytes:
     """An array that Ray delivers stays in the verifier's small object store for as long as it is used, and bytes do not.
     Histograms are mostly zeros, so compressed they pass that store by."""
     return zlib.compress(pickle.dumps(answer), 1)
 
 
 def unpacked(answer: bytes) -> object:
-    """One of the answers of `scan_on_node`."""
+    """Undoes `packed`."""
     return pickle.loads(zlib.decompress(answer))
 
 
