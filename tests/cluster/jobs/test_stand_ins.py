@@ -48,3 +48,16 @@ def test_stand_ins_are_made_again_if_they_are_lost(start_rig):
         path.unlink()
     held.unlink()
     check_that_it_commits(rig)
+
+
+def test_a_drained_node_is_given_no_stand_in(start_rig):
+    rig = start_rig(4, repair_after_seconds=600)
+    rig.kestrel("drain", "node0")
+    folder = ingest_with_a_repeat(rig)
+    rig.kill(rig.listed(folder)[min(rig.listed(folder))][0])
+    held = rig.arm("task.sample.start", "always hold")
+    submit(rig)
+    rig.until(lambda: records.find(rig.etcd, "night").state == records.RUNNING)
+    assert not stand_ins(rig, "node0")
+    held.unlink()
+    check_that_it_commits(rig)

@@ -12,13 +12,12 @@ import numpy as np
 import pyarrow as pa
 
 from kestrel import _native
-from kestrel.cluster import membership
 from kestrel.cluster.catalog.manifest import Batch, DurableFile, Shard, Snapshot, is_shard
 from kestrel.cluster.context import Context
 from kestrel.cluster.jobs.repeated_keys import BatchReader
-from kestrel.cluster.redundancy import Redundancy
 from kestrel.cluster.storage.reading import SealedFolder
 from kestrel.cluster.storage.scans import Held, key, packed, scan
+from kestrel.cluster.storage.upload import takers
 from kestrel.core.parallel import in_parallel
 from kestrel.core.text import texts
 from kestrel.errors import JobFailedError, UnavailableError
@@ -177,8 +176,8 @@ class Repeats:
 
     def _store(self, folder: str, file: DurableFile, data: bytes) -> DurableFile:
         """Puts `data` on enough hosts and racks, and on the nodes of `file` if they take it."""
-        members, client = membership.members(self._context.etcd).values(), self._context.config.store_client()
-        redundancy, checksums = Redundancy.of(members), {}
+        (nodes, redundancy), client = takers(self._context.etcd), self._context.config.store_client()
+        members, checksums = nodes.values(), {}
 
         def give(member: Member) -> bool:
             with contextlib.suppress(_native.StoreError):
