@@ -74,6 +74,7 @@ Earlier bugs share two entries: [those that the first fault tests found](first-f
 - [`--where` missed nulls, negative zeros and some NaNs](where-missed-nulls-and-zeros.md)
 - [`--where` refused some values as `outliers` lists them](where-refused-listed-values.md)
 - [An option that was given twice kept only its last value](repeated-option.md)
+- [A feed that was read from a copy could change unseen, and `--reject-to` could blame a good row](copies-of-a-feed.md)
 
 ## Lost data
 
@@ -252,3 +253,4 @@ Earlier bugs share two entries: [those that the first fault tests found](first-f
 - [A server outlived its supervisor with no record](unrecorded-server.md)
 - [The store's tests ran at idle priority, and took a starved peer for a dead one](store-tests-starved.md)
 - [A shard without its repeats could lie in one rack](stand-ins-in-one-rack.md)
+- [A drained node could be given a job's input](stand-in-on-a-drained-node.md)

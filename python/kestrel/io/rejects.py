@@ -18,8 +18,9 @@ from kestrel.core.options import whole_number
 from kestrel.core.parallel import in_parallel
 from kestrel.core.text import texts
 from kestrel.core.units import format_count
-from kestrel.errors import ConflictError, InputError
+from kestrel.errors import InputError
 from kestrel.io import keys
+from kestrel.io.conversion import ConvertedFile, vector_column_of
 from kestrel.io.feeds import Rejects
 from kestrel.io.kept import is_key
 from kestrel.io.lake import copies, listing, store
@@ -68,7 +69,7 @@ class _File:
                 ) from None
             self.ids.append(batch[0])
 
-    def split(self, good: Path) -> list[list[object]]:
+    def split(self, good: str) -> list[list[object]]:
         """Writes the good rows to a new file, and returns the others as they are listed."""
         bad, start, writer = [], 0, None
         with contextlib.ExitStack() as stack:
@@ -82,10 +83,8 @@ class _File:
                 writer.write_table(pa.Table.from_batches([batch[first:stop] for first, stop in runs]))
                 bad += [batch.slice(place, 1) for place in places]
         cells = zip(*map(texts, pa.Table.from_batches(bad).columns), strict=True)
-        rows = np.flatnonzero(self.faults)
-        return [
-            [self.path, row, _FAULTS[self.faults[row]], *own] for row, own in zip(rows, cells, strict=True)
-        ]
+        rows, name = np.flatnonzero(self.faults), copies.naming_originals(self.path)
+        return [[name, row, _FAULTS[self.faults[row]], *own] for row, own in zip(rows, cells, strict=True)]
 
 
 def _judge(batch: pa.RecordBatch, metric: str) -> tuple[np.ndarray, np.ndarray]:
@@ -132,11 +131,23 @@ def _judge_together(files: list[_File]) -> None:
     rows = np.flatnonzero((faults == _GOOD) & is_named)
     ordered = np.sort(numbers[rows])
     rows = rows[np.isin(numbers[rows], ordered[1:][ordered[1:] == ordered[:-1]])]
-    faults[np.delete(rows, np.unique(numbers[rows], return_index=True)[1])] = _REPEATED
+    # Different keys may share a hash, so the ids themselves decide.
+    names = np.fromiter(_ids_at(files, rows), object)
+    faults[np.delete(rows, np.unique(names, return_index=True)[1])] = _REPEATED
     for file, own in zip(
         files, np.split(faults, np.cumsum([len(file.faults) for file in files])), strict=False
     ):
         file.faults = own
+
+
+def _ids_at(files: list[_File], rows: np.ndarray) -> Iterator[str]:
+    """The ids of some ascending rows of the whole feed, as text."""
+    start = 0
+    for ids in (ids for file in files for ids in file.ids):
+        first, stop = np.searchsorted(rows, [start, start + len(ids)])
+        if first < stop:
+            yield from texts((keys.as_bytes(ids) if is_key(ids.type) else ids).take(rows[first:stop] - start))
+        start += len(ids)
 
 
 def _as_numbers(ids: pa.Array) -> np.ndarray:
@@ -164,10 +175,13 @@ def sifted(
         tempfile.TemporaryDirectory(prefix="kestrel-") as folder,
     ):
         names = listing.local_files(local)
+        reading = reading._replace(vector_column=vector_column_of(local, reading.vector_column))
         files = list(in_parallel(lambda path: _File(path, reading, keep), names, 4))
         _judge_together(files)
         spoilt = {
-            file: Path(folder, f"{number}.parquet") for number, file in enumerate(files) if file.faults.any()
+            file: ConvertedFile(f"{folder}/{number}.parquet")
+            for number, file in enumerate(files)
+            if file.faults.any()
         }
         count, total = (
             sum(int(np.count_nonzero(file.faults)) for file in spoilt),
@@ -183,13 +197,20 @@ def sifted(
             row for rows in in_parallel(lambda file: file.split(spoilt[file]), spoilt, 4) for row in rows
         ]
 
-        def has_changed() -> bool:
-            return listing.local_files(local) != names or any(
+        def require_unchanged() -> None:
+            if listing.local_files(local) != names or any(
                 store.head(file.path) != file.found for file in files
-            )
+            ):
+                raise InputError(
+                    "the input was changed while it was read; start again once nothing writes to it"
+                )
+            for file in spoilt:
+                if isinstance(file.path, ConvertedFile):
+                    file.path.require_unchanged()
 
-        if has_changed():
-            raise InputError("the input was changed while it was read; start again once nothing writes to it")
+        require_unchanged()
+        for file, good in spoilt.items():
+            good.features, good.require_unchanged = getattr(file.path, "features", ()), require_unchanged
         write_for_user(
             Path(rejects.path), _encoded(rejects.path, ["_file", "_row", "_fault", *files[0].names], listed)
         )
@@ -198,10 +219,6 @@ def sifted(
                 f"{format_count(count, 'bad row')} of {total:,} left out, and listed in {rejects.path}"
             )
         yield [spoilt.get(file, file.path) for file in files] if count else local
-        if count and has_changed():
-            raise ConflictError(
-                "the input was changed while its good rows were stored; drop the batch, and ingest it again"
-            )
 
 
 def _encoded(path: str | os.PathLike[str], header: list[str], rows: list[list[object]]) -> bytes:

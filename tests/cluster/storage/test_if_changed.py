@@ -2,7 +2,7 @@
 
 import time
 
-from kestrel.errors import ConflictError
+from kestrel.errors import ConflictError, InputError
 
 
 def feed_of(rig, name: str, first_id: int = 0):
@@ -21,7 +21,7 @@ def let_the_files_age():
 
 
 def test_a_file_that_arrives_during_the_ingest_is_noticed_by_the_next(rig):
-    """A feed with a bad row is read from a sifted copy, so the ingest sees the new file only once it has added the batch."""
+    """A feed with a bad row is read from a sifted copy, which does not show the new file."""
     feed = feed_of(rig, "late")
     rig.parquet(1).rename(feed / "repeat.parquet")
     ingest = *command("late", feed), "--reject-to", rig.folder / "rejects.csv"
@@ -31,8 +31,9 @@ def test_a_file_that_arrives_during_the_ingest_is_noticed_by_the_next(rig):
     rig.parquet(50, 50).rename(feed / "late.parquet")
     let_the_files_age()
     held.unlink()
-    assert client.communicate() and client.returncode == ConflictError.exit_code
-    assert rig.kestrel(*ingest, check=False).returncode == ConflictError.exit_code
+    assert client.communicate() and client.returncode == InputError.exit_code
+    rig.kestrel(*ingest)
+    assert [batch.points for batch in rig.client.batches("late")] == [100]
 
 
 def test_another_feed_does_not_pass_for_the_batch_by_being_older(rig):
