@@ -28,3 +28,14 @@ def test_repeats_fail_a_job_whose_first_task_never_ends(start_rig):
     report = rig.client.run("cards", "lenient", 1, on_repeat="first", insist=True).report
     assert sorted(point for note in report["repeats"] for point in note["ids"]) == replayed
     assert report["points"] == 2 * ROWS
+
+
+def test_a_sample_of_many_buckets_finds_a_replay_and_the_failure_counts_the_repeats_of_all(start_rig):
+    # These ids make seven buckets.
+    rig = start_rig(3, 3, "--memory=16MiB", stall_seconds=60, confine=False)
+    rig.client.ingest("cards", first := rig.points(3 * ROWS, dim=2), batch="mon")
+    second = pa.concat_tables([rig.points(3 * ROWS, 3 * ROWS, dim=2), first.slice(1000, 40)])
+    rig.client.ingest("cards", second, batch="tue")
+    rig.arm("task.sample.start", "always hold")
+    with pytest.raises(errors.JobFailedError, match="in both batch mon and batch tue.*40 in all"):
+        rig.client.run("cards", "strict", 1, insist=True)

@@ -6,12 +6,18 @@ The job does not wait for this, and does not rely on it. Its own tasks check the
 import logging
 import threading
 
+from kestrel import _native
 from kestrel.cluster.catalog.manifest import Snapshot
 from kestrel.cluster.context import Context
-from kestrel.cluster.jobs.repeated_keys import BatchReader, TurnEnded
-from kestrel.errors import KestrelError
+from kestrel.cluster.jobs.repeated_keys import TurnEnded
+from kestrel.cluster.membership import present
+from kestrel.errors import KestrelError, UnavailableError
 
 log = logging.getLogger(__name__)
+
+#: Every store reads its ids once for each bucket, on the core that round 0 needs. With 4 GiB a node, so many hold all of
+#: 130 million ids. Beyond that they are a sample, which still finds a replayed batch. See journal/designs/chains.md.
+_BUCKETS_MAX = 4
 
 
 class EarlyCheck:
@@ -30,19 +36,40 @@ class EarlyCheck:
             ).start()
 
     def _look(self, context: Context, snapshot: Snapshot) -> None:
-        reader = BatchReader(context, snapshot.dataset, self._closed.is_set)
+        # These load NumPy, which an idle worker does without.
+        from kestrel.cluster.jobs.shared_numbers import shared_numbers
+        from kestrel.cluster.storage.scans import Held, key, packed, scan
+
         try:
-            places, ids = reader.suspects(snapshot.batches, 1, in_shards=True)
+            members = context.membership.members()
+            files = [
+                Held(
+                    (shard.file.path(shard.folder), shard.file.checksum),
+                    shard.file.size,
+                    [member.peer for member in present(shard.file.nodes, members)],
+                    None,
+                )
+                for shard in snapshot.shards
+            ]
+            if not all(file.peers for file in files):
+                raise UnavailableError("a shard has no live holder")
+            ids = shared_numbers(context, files, snapshot.points, key("id"), 1, self._go_on, _BUCKETS_MAX)
+            if not len(ids):
+                return
+            answers = scan(context.config.store_client(), files, {"find": [key("id"), packed(ids)]}.copy)
+            shards = sorted(at for at, answer in answers if answer and len(answer[0]))
         except TurnEnded:
             return
-        except KestrelError as error:
+        except (KestrelError, _native.StoreError) as error:
             log.warning("the ids are left to the job's own check: %s", error)
             return
-        files = {(batch.name, file.name) for batch, _, file in places}
-        shards = [at for at, shard in enumerate(snapshot.shards) if (shard.batch, shard.file.name) in files]
-        if ids is not None and len(shards) > 1:
+        if len(shards) > 1:
             repeat = {"id": int(ids[0]), "shards": shards[:2]}
             self.ending = {"do": "fail", "failure": {"task": {"RepeatedId": repeat}}}
+
+    def _go_on(self) -> None:
+        if self._closed.is_set():
+            raise TurnEnded
 
     def close(self) -> None:
         """Has the thread end soon."""

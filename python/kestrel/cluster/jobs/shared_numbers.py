@@ -14,7 +14,6 @@ import numpy as np
 import ray
 
 from kestrel import _native
-from kestrel.cluster.actors import Workers
 from kestrel.cluster.config import Config
 from kestrel.cluster.context import Context
 from kestrel.cluster.storage.scans import Held, scan
@@ -30,19 +29,36 @@ _STORES_AT_ONCE = 16
 
 
 def shared_numbers(
-    context: Context, files: Sequence[Held], rows: int, key: object, most: int, go_on: Callable[[], None]
+    context: Context,
+    files: Sequence[Held],
+    rows: int,
+    key: object,
+    most: int,
+    go_on: Callable[[], None],
+    buckets_max: int | None = None,
 ) -> np.ndarray:
-    """Up to `most` of the numbers that two of these files' `rows` have in the column `key`. `go_on` raises to stop it."""
+    """Up to `most` of the numbers that two of these files' `rows` have in the column `key`. `go_on` raises to stop it.
+
+    With `buckets_max`, it looks in only so many buckets, and may miss the repeats of any others.
+    """
     members = context.membership.members
     memory = min((member.memory for member in members().values()), default=context.node.memory)
     buckets = -(-rows * _MEMORY_BYTES_PER_NUMBER // memory)
-    questions = [{"numbers": [key, bucket, buckets]} for bucket in range(buckets)]
-    workers = list(Workers(context.membership).current().values()) if buckets > 1 else []
+    questions = [{"numbers": [key, bucket, buckets]} for bucket in range(buckets)][:buckets_max]
+    workers = [member for member in members().values() if member.worker] if buckets > 1 else []
+    # The control hosts are busiest as a job begins, so they come last.
+    control = {host.name for host in context.config.control_hosts}
+    workers.sort(key=lambda member: member.host in control)
     sent = zlib.compress(pickle.dumps([file._replace(place=None) for file in files]), 1)
 
     def on_a_worker(bucket: int) -> np.ndarray | None:
-        first = bucket * max(1, len(workers) // buckets)
-        for member, actor in itertools.islice(itertools.cycle(workers), first, first + _WORKERS_TRIED):
+        first = bucket * max(1, len(workers) // len(questions))
+        for member in itertools.islice(itertools.cycle(workers), first, first + _WORKERS_TRIED):
+            # Only this one is looked up, since each look-up is a call to Ray's head.
+            try:
+                actor = ray.get_actor(member.worker)
+            except ValueError:  # It has died.
+                continue
             reply: ray.ObjectRef[bytes] = actor.call.remote(_on_node, sent, questions[bucket], most)
             deadline = time.monotonic() + _WORKER_SECONDS
             with contextlib.suppress(ray.exceptions.RayError):
@@ -53,7 +69,7 @@ def shared_numbers(
         return None
 
     found, client = (
-        list(in_parallel(on_a_worker, range(buckets), max(1, len(workers)))),
+        list(in_parallel(on_a_worker, range(len(questions)), max(1, len(workers)))),
         context.config.store_client(),
     )
     return np.concatenate(
