@@ -13,11 +13,16 @@ use crate::call::Failure;
 #[pyclass(module = "kestrel._native")]
 pub struct Schedule(schedule::Schedule);
 
-/// A node, an attempt and its assignment.
-type Run = (String, AttemptId, String);
+/// A node, the attempts of one call to it, and their assignments.
+type Run = (String, Vec<AttemptId>, String);
 
 pub fn encode(value: &impl Serialize) -> String {
     serde_json::to_string(value).expect("its maps have plain keys")
+}
+
+/// One line of JSON for each.
+pub fn encode_lines(values: &[impl Serialize]) -> String {
+    Vec::from_iter(values.iter().map(encode)).join("\n")
 }
 
 fn malformed(error: serde_json::Error) -> Failure {
@@ -52,8 +57,9 @@ impl Schedule {
             let (mut runs, mut others) = (Vec::new(), Vec::new());
             for action in self.0.step(now, events.map_err(malformed)?) {
                 match action {
-                    Action::Run { node, assignment } => {
-                        runs.push((node, assignment.attempt, encode(&assignment)))
+                    Action::Run { node, assignments } => {
+                        let attempts = assignments.iter().map(|each| each.attempt).collect();
+                        runs.push((node, attempts, encode_lines(&assignments)))
                     }
                     other => others.push(other),
                 }

@@ -10,7 +10,7 @@ use pyo3::exceptions::PyValueError;
 use pyo3::prelude::*;
 
 use crate::allocator::{release_freed_memory, set_retention};
-use crate::schedule::encode;
+use crate::schedule::{encode, encode_lines};
 use crate::store::{Blob, StoreClient, on_disk};
 
 /// Long enough for the next task to reuse the last one's memory. Faulting it in again took a tenth of the CPU.
@@ -49,8 +49,11 @@ impl Worker {
     }
 
     fn run(&self, py: Python<'_>, assignment_json: &str) -> PyResult<String> {
-        let run =
-            || serde_json::to_string(&self.0.run(&serde_json::from_str::<Assignment>(assignment_json)?));
+        let run = || {
+            let assignments: serde_json::Result<Vec<Assignment>> =
+                assignment_json.lines().map(serde_json::from_str).collect();
+            assignments.map(|assignments| encode_lines(&self.0.run_in_turn(&assignments)))
+        };
         py.detach(run).map_err(|error| PyValueError::new_err(format!("malformed assignment: {error}")))
     }
 

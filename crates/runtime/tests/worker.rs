@@ -427,6 +427,30 @@ fn one_task_computes_while_another_waits_for_a_peer_until_it_is_cancelled() {
 }
 
 #[test]
+fn a_chain_goes_on_past_a_cancelled_attempt_and_those_that_wait_are_handed_over_and_stopped() {
+    for only in [Some(1), None] {
+        let mut nodes = Nodes::start();
+        nodes.client = nodes.client.impatient(Duration::MAX, None);
+        nodes.store(0, Kind::Points, 2);
+        let worker = nodes.worker(read_digits);
+        let stuck = nodes.assignment(Stage::Home, &[(Kind::Points, 1, &[SILENT])]);
+        let next = Assignment { attempt: 2, ..nodes.assignment(Stage::Home, &[(Kind::Points, 2, &[0])]) };
+        let (handed_over, receipts) = thread::scope(|scope| {
+            let chain = scope.spawn(|| worker.run_in_turn(&[stuck, next]));
+            let _connection = nodes.silent.accept().unwrap();
+            let handed_over = worker.hand_over("job");
+            worker.cancel("job", only);
+            (handed_over, chain.join().unwrap())
+        });
+        assert_eq!(Vec::from_iter(handed_over.iter().map(|each| each.attempt)), [1, 2]);
+        assert_eq!(receipts[0].outcome, Err(TaskError::Cancelled));
+        assert_eq!(receipts[1].outcome.is_ok(), only.is_some());
+        assert_eq!(receipts[1].start, receipts[0].start + receipts[0].seconds);
+        assert_eq!(worker.collect("job", 2), Some(Some(receipts[1].clone())));
+    }
+}
+
+#[test]
 fn a_cancel_that_overtakes_its_attempt_still_stops_it() {
     let nodes = Nodes::start();
     let (worker, assignment) = (nodes.worker(write_outputs), nodes.assignment(Stage::Home, &[]));

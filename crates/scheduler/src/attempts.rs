@@ -28,6 +28,8 @@ pub struct Attempt {
     pub cancelled: Option<f64>,
     /// The most that the spare copies of its outputs can come to.
     pub spare_bytes: u64,
+    /// How many attempts were sent in its call. None of them reports before all have ended.
+    pub chain_length: u32,
 }
 
 impl Attempt {
@@ -43,6 +45,7 @@ impl Attempt {
             is_speculative: false,
             cancelled: None,
             spare_bytes: 0,
+            chain_length: 1,
         }
     }
 

@@ -21,7 +21,7 @@
 //! |---|---|
 //! | `budget` | Where replication will end, and what optional copies may add. |
 //! | `regions`, `stealing`, `scouts`, `replicas` | Each region's owner and helpers, what they run, and the copies of state that they need. |
-//! | `placement`, `assignment` | Which node runs which task next, and what it is told. |
+//! | `placement`, `chains`, `assignment` | Which node runs which task next, in which call, and what it is told. |
 //! | `cores` | Which nodes borrow the cores of their host's idle nodes. |
 //! | `notice` | What a node that is about to leave hands over, and when it may go. |
 //! | `redundancy`, `durability`, `garbage` | Where copies go; those that are lacking, and the commit; and which files are deleted. |
@@ -34,6 +34,7 @@ mod assignment;
 mod attempts;
 mod availability;
 mod budget;
+mod chains;
 mod cores;
 mod durability;
 mod garbage;

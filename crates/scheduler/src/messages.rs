@@ -170,12 +170,12 @@ pub enum Event {
 #[derive(Clone, Debug, Serialize)]
 #[serde(rename_all = "kebab-case", tag = "do")]
 pub enum Action {
-    /// `node` is to begin an attempt at a task.
+    /// `node` is to make these attempts in turn, and then to send all their receipts. Most calls have just one.
     Run {
-        /// The node whose worker runs it.
+        /// The node whose worker runs them.
         node: String,
         /// All that the worker needs to know.
-        assignment: Box<Assignment>,
+        assignments: Vec<Assignment>,
     },
     /// `node` is to stop an attempt. Its receipt is still expected.
     Cancel {

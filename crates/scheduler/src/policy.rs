@@ -8,6 +8,11 @@
 
 /// Attempts that a node may have at once: one computes while the other moves its files. Chosen.
 pub const SLOTS: u32 = 2;
+/// The most shards' tasks in one call. Chosen, as a node's share of the full load, which takes a few seconds.
+pub const CHAIN_TASKS_MAX: usize = 8;
+/// A chain has at most one task for so many nodes. A coordinator keeps up with a few dozen, and single tasks even out
+/// best. Chosen; see `journal/designs/chains.md`.
+pub const NODES_PER_CHAINED_TASK: usize = 16;
 /// How many times its input a shard's task holds in memory: the points, their packed copy, and tables
 /// for cells, repeats and ids. Counted from the code.
 pub const SHARD_COPIES_IN_MEMORY: u64 = 4;

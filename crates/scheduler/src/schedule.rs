@@ -28,7 +28,7 @@ use crate::regions::Regions;
 use crate::replicas::Replicas;
 use crate::stragglers::Suspect;
 use crate::times::Timing;
-use crate::{assignment, garbage, scouts, stealing};
+use crate::{assignment, chains, garbage, scouts, stealing};
 
 /// Each node's name, with its files as (path, checksum).
 type Listing = Vec<(String, Vec<(String, String)>)>;
@@ -319,30 +319,42 @@ impl Schedule {
     }
 
     fn start_attempts(&mut self, is_planning: bool) {
-        let mut started = Vec::new();
-        for Start { need, node, is_speculative } in
-            self.placement.place(&self.job, &self.regions, &mut self.budget)
-        {
-            let (spare_bytes_max, spare_bytes) = assignment::spare_bytes_max(&self.job, &need, &self.budget);
-            let mut attempt = Attempt::new(need, node, self.job.now);
-            (attempt.is_speculative, attempt.spare_bytes) = (is_speculative, spare_bytes);
-            started.push((need, node, self.job.attempts.start(attempt), spare_bytes_max));
-            if let Some(region) = need.region.filter(|_| !self.job.is_divided() && !is_speculative) {
-                self.regions.note_owner(region, node);
-            }
+        let starts = self.placement.place(&self.job, &self.regions, &mut self.budget);
+        let mut calls = Vec::new();
+        for chain in chains::form(&self.job, starts) {
+            let begun = chain.iter().map(|start| (start.need, self.begin(start, chain.len() as u32)));
+            calls.push((chain[0].node, Vec::from_iter(begun)));
         }
         let job = &self.job;
         self.loans.share(job);
-        for (need, node, id, spare_bytes_max) in started {
-            let assignment =
-                assignment::assign(job, &need, (id, node), self.loans.tell(node), spare_bytes_max);
-            self.actions
-                .push(Action::Run { node: job.nodes[node].name.clone(), assignment: Box::new(assignment) });
+        for (node, chain) in calls {
+            let threads = self.loans.tell(node);
+            let assign = |(need, (id, spare_bytes_max))| {
+                assignment::assign(job, &need, (id, node), threads, spare_bytes_max)
+            };
+            let assignments = chain.into_iter().map(assign).collect();
+            self.actions.push(Action::Run { node: job.nodes[node].name.clone(), assignments });
         }
         for node in if is_planning { self.loans.untold(job) } else { Vec::new() } {
             let (threads, node) = (self.loans.tell(node), job.nodes[node].name.clone());
             self.actions.push(Action::Lend { node, threads, time: job.now });
         }
+    }
+
+    /// Records a new attempt. Returns its id, and the size up to which its files get spare copies.
+    fn begin(
+        &mut self,
+        &Start { need, node, is_speculative }: &Start,
+        chain_length: u32,
+    ) -> (AttemptId, u64) {
+        let (spare_bytes_max, spare_bytes) = assignment::spare_bytes_max(&self.job, &need, &self.budget);
+        let mut attempt = Attempt::new(need, node, self.job.now);
+        (attempt.is_speculative, attempt.spare_bytes) = (is_speculative, spare_bytes);
+        attempt.chain_length = chain_length;
+        if let Some(region) = need.region.filter(|_| !self.job.is_divided() && !is_speculative) {
+            self.regions.note_owner(region, node);
+        }
+        (self.job.attempts.start(attempt), spare_bytes_max)
     }
 
     fn copy(&mut self, copy: FileCopy) {

@@ -186,7 +186,7 @@ impl Stragglers {
         let limit =
             times.late_after(&attempt.need) * FALSE_ALARM_FACTOR.powi(false_alarms.min(DOUBLINGS_MAX));
         if !self.has_large_regions || attempt.need.region.is_none() {
-            return limit;
+            return limit * f64::from(attempt.chain_length);
         }
         let patience = if self.is_vouched_for(attempt.node, nodes) { HEALTHY_PATIENCE_FACTOR } else { 1.0 };
         patience * limit.max(LATE_FACTOR * times.seconds(&attempt.need))
@@ -221,7 +221,10 @@ impl Stragglers {
     ) -> (Timing, Vec<Suspect>) {
         let (Waits { inputs, core, outputs }, need) = (receipt.waits, winner.need);
         // A short task behind a long one has waited since before the node's last success.
-        let service = winner.service(now).min((now - winner.start - f64::from(core)).max(0.0));
+        let service = match winner.chain_length {
+            1 => winner.service(now).min((now - winner.start - f64::from(core)).max(0.0)),
+            length => (now - winner.start) / f64::from(length),
+        };
         let transfer_seconds = f64::from(inputs + outputs);
         // Only computing counts against a node: a transfer may be slow at either end.
         let by_clock = service.min(receipt.seconds - transfer_seconds - f64::from(core)).max(0.0);
@@ -242,7 +245,8 @@ impl Stragglers {
         let seconds = service + computing - by_clock;
         for other in attempts.running().filter(|other| other.need.task == need.task) {
             // The loser, too, may have waited for a peer that the winner did without.
-            let own_service = other.service(now).min(now - self[other.node].waited_at);
+            let own_service =
+                other.service(now).min(now - self[other.node].waited_at) / f64::from(other.chain_length);
             if other.start > winner.start {
                 *self.false_alarms.entry(need.task.stage).or_default() += 1;
             } else if own_service > LATE_FACTOR_UNPREDICTABLE * seconds + RELIEF_SECONDS_MIN {

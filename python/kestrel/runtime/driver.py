@@ -33,7 +33,8 @@ _TASK_BYTES_MIN = 16 << 20
 ATTEMPTS_PER_TURN = 10**7
 _TICK_SECONDS = 0.05
 _POLL_SECONDS = 0.5
-_POLLS_PER_SECOND_MAX = 200
+#: A poll costs as much as sending a task. Among 400 machines, 200 a second took about half of the coordinator's one core.
+_POLLS_PER_SECOND_MAX = 100
 _STORE_CALLS_MAX = 128
 _INHERIT_SECONDS = 5.0
 _HAND_OVER_SECONDS = 2.0
@@ -169,8 +170,8 @@ class Driver:
                     events = self._detector_events() + events
                     self.crashes += sum(event.startswith('{"crashed"') for event in events)
                     runs, others = self.schedule.step(self.now(), events)
-                    for node, attempt, assignment in runs:
-                        self._run(node, attempt, assignment)
+                    for node, attempts, assignments in runs:
+                        self._run(node, attempts, assignments)
                     for action in json.loads(others):
                         self._act(action)
                     self._spread_verdicts()
@@ -235,19 +236,23 @@ class Driver:
         deadline = self.now() + member.notice_seconds - _NOTICE_DELAY_SECONDS
         return {"leaves_at": self._deadlines.setdefault((member.name, member.incarnation), deadline)}
 
-    def _run(self, node: str, attempt: int, assignment: str) -> None:
-        actor = self._actors[attempt] = self._live_nodes[node].actor
-        actor.run.remote(assignment).future().add_done_callback(partial(self._on_reply, attempt))
+    def _run(self, node: str, attempts: list[int], assignments: str) -> None:
+        actor = self._live_nodes[node].actor
+        self._actors.update(dict.fromkeys(attempts, actor))
+        actor.run.remote(assignments).future().add_done_callback(partial(self._on_reply, attempts))
 
-    def _on_reply(self, attempt: int, reply: Future) -> None:
-        self._actors.pop(attempt, None)
+    def _on_reply(self, attempts: list[int], reply: Future) -> None:
+        for attempt in attempts:
+            self._actors.pop(attempt, None)
         if error := reply.exception():
             reason = str(getattr(error, "cause", None) or "its worker died or cannot be reached")
-            log.warning("attempt %d: %s", attempt, error)
-            self.tell("crashed", {"attempt": attempt, "reason": reason})
+            for attempt in attempts:
+                log.warning("attempt %d: %s", attempt, error)
+                self.tell("crashed", {"attempt": attempt, "reason": reason})
             self._detector.ping_now()
         else:
-            self._events.put(f'{{"receipt":{self._receipt_in(reply.result())}}}')
+            for receipt in self._receipt_in(reply.result()).split("\n"):
+                self._events.put(f'{{"receipt":{receipt}}}')
 
     def _receipt_in(self, reply: str) -> str:
         """Workers of another kind may answer with more than the receipt."""
@@ -255,7 +260,7 @@ class Driver:
 
     def _on_collected(self, attempt: int, actor: object, reply: Future) -> None:
         if reply.exception() or reply.result():
-            self._on_reply(attempt, reply)
+            self._on_reply([attempt], reply)
         else:
             self._adopted[attempt] = actor
 

@@ -29,7 +29,7 @@ class TaskRunner:
             self._worker.release(None)
 
     def run(self, assignment: str) -> str:
-        """Runs one task, from its assignment to its receipt, both in JSON."""
+        """Runs a task, or a chain of them. Each assignment and each receipt is a line of JSON."""
         return self._worker.run(assignment)
 
     @ray.method(concurrency_group="control")

@@ -27,7 +27,7 @@ use kestrel_task::{
     TaskOutput,
 };
 
-use self::attempts::Attempts;
+use self::attempts::{Attempts, Running};
 use self::inputs::{PlanCache, Reads};
 use self::outputs::Outputs;
 use self::turn::{Core, Loan, Turn};
@@ -113,8 +113,24 @@ impl Worker {
 
     /// Every failure, a panic included, comes back in the receipt.
     pub fn run(&self, assignment: &Assignment) -> Receipt {
+        self.run_in_turn(std::slice::from_ref(assignment)).remove(0)
+    }
+
+    /// Runs one after another. All count as running from now, so that those which wait are cancelled and handed over too.
+    pub fn run_in_turn(&self, assignments: &[Assignment]) -> Vec<Receipt> {
+        let begin = |each: &Assignment| self.attempts.begin(&each.folder, each.attempt, each.task);
+        let (all, mut delay) = (Vec::from_iter(assignments.iter().map(begin)), 0.0);
+        let run = |(assignment, running)| {
+            let receipt = self.run_after(delay, assignment, &running);
+            delay += receipt.seconds;
+            receipt
+        };
+        assignments.iter().zip(all).map(run).collect()
+    }
+
+    /// Runs an attempt that has waited `delay` seconds for others of its call.
+    fn run_after(&self, delay: f64, assignment: &Assignment, running: &Running) -> Receipt {
         let (started, own_cpu) = (Instant::now(), ThreadTime::now());
-        let running = self.attempts.begin(&assignment.folder, assignment.attempt, assignment.task);
         self.lend(&assignment.folder, assignment.borrowed_threads, assignment.start);
         let (reads, outputs, waits, success) = Default::default();
         let turn = Turn::new(&self.core);
@@ -122,6 +138,7 @@ impl Worker {
             worker: self,
             assignment,
             started,
+            delay,
             stop: running.stop(),
             turn,
             reads,
@@ -192,6 +209,8 @@ struct Attempt<'a> {
     worker: &'a Worker,
     assignment: &'a Assignment,
     started: Instant,
+    /// The seconds from the assignment's start to its own.
+    delay: f64,
     stop: &'a AtomicBool,
     turn: Turn<'a>,
     reads: Mutex<Reads>,
@@ -241,7 +260,7 @@ impl Attempt<'_> {
             task: assignment.task,
             attempt: assignment.attempt,
             wanted: assignment.wanted.clone(),
-            start: assignment.start,
+            start: assignment.start + self.delay,
             plan_checksum: assignment.plan_checksum.clone(),
             node: self.worker.node.clone(),
             outcome,

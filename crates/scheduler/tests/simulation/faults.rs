@@ -130,6 +130,7 @@ fn lose_power(machine: &mut Machine, is_destroyed: bool, is_on: bool) {
     machine.is_silent = is_on;
     machine.incarnation += u64::from(!is_on);
     machine.running.clear();
+    machine.unsent.clear();
     machine.kept.clear();
     if is_on {
         machine.receipts.clear();

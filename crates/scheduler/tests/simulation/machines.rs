@@ -52,6 +52,8 @@ pub struct Machine {
     pub disk_bytes: Option<u64>,
     pub receipts: Vec<Receipt>,
     pub running: Vec<Running>,
+    /// Receipts that wait for the rest of their chain.
+    pub unsent: Vec<Receipt>,
     /// The attempts of [`Machines::hanging_stage`] that it was given.
     pub hanging: Vec<AttemptId>,
     /// What failed attempts have fetched, in a lifelike cluster.

@@ -3,6 +3,7 @@
 //! `KESTREL_SEEDS=17..18` replays one seed, and `KESTREL_SEEDS=0..10000` is the long run.
 
 mod account;
+mod chains;
 mod faults;
 mod hosts;
 mod lifelike;

@@ -14,7 +14,7 @@ use crate::world::{LONG_TICK_SECONDS, Timing, World};
 /// For how long a long job's failure detector lets a node be silent.
 const DETECT_SECONDS: f64 = 4.0;
 /// How many workers' meters the coordinator reads in a second, and the least time between two readings of one.
-const POLLS_PER_SECOND: f64 = 200.0;
+const POLLS_PER_SECOND: f64 = 100.0;
 const POLL_SECONDS_MIN: f64 = 0.5;
 /// A job that takes longer than a night hangs.
 const SECONDS_MAX: f64 = 8.0 * 3600.0;

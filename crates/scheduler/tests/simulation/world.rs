@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Instant;
 
 use kestrel_scheduler::metrics::Report;
-use kestrel_scheduler::protocol::{AttemptId, Unfinished, path};
+use kestrel_scheduler::protocol::{Assignment, AttemptId, Receipt, Unfinished, path};
 use kestrel_scheduler::{
     Action, Event, Failure, History, Member, Meters, Progress, Redundancy, Schedule, Setup, StoredFile,
 };
@@ -76,6 +76,8 @@ pub struct World<'a> {
     barren_turns: u32,
     /// The attempts of earlier coordinators that this one waits for.
     adopted: BTreeSet<AttemptId>,
+    /// For each attempt, the stage and the first attempt of the call that it came in.
+    pub calls: BTreeMap<AttemptId, (Stage, AttemptId)>,
     /// How many steps have ordered optional copies under a limit.
     pub optional_copies: u32,
     /// The least by which it was projected to end under the limit, at any of those steps.
@@ -136,6 +138,7 @@ impl<'a> World<'a> {
             history: History::default(),
             barren_turns: 0,
             adopted: BTreeSet::new(),
+            calls: BTreeMap::new(),
             optional_copies: 0,
             least_room: f64::INFINITY,
             lost_unseen: Vec::new(),
@@ -206,7 +209,8 @@ impl<'a> World<'a> {
             let seconds =
                 if self.now < LONG_TICKS_FROM_SECONDS { self.timing.tick_seconds } else { LONG_TICK_SECONDS };
             self.now += seconds;
-            for receipt in self.machines.work(self.model, self.now, seconds) {
+            let ended = self.machines.work(self.model, self.now, seconds);
+            for receipt in Vec::from_iter(ended.into_iter().flat_map(|receipt| self.reply(receipt))) {
                 let is_ours = self.is_ours(receipt.attempt);
                 if is_ours && !self.machines.all[number(&receipt.node)].is_unheard {
                     self.events.push(Event::Receipt(Box::new(receipt)));
@@ -287,12 +291,39 @@ impl<'a> World<'a> {
         self.optional_copies += u32::from(!has_given_up);
     }
 
-    fn act(&mut self, action: Action) {
-        if let Action::Run { assignment, .. } = &action
-            && assignment.stage.reads_pace()
-        {
+    fn start(&mut self, node: &str, assignment: Assignment) {
+        if assignment.stage.reads_pace() {
             assert!(self.pace.is_some() && assignment.spec.pace == self.pace, "the rules could differ");
         }
+        match &self.machines.all[number(node)] {
+            machine if machine.is_dead || machine.is_unheard => {
+                self.events.push(Event::Crashed { attempt: assignment.attempt, reason: "refused".into() });
+            }
+            machine => {
+                let other_task = machine
+                    .running
+                    .iter()
+                    .find(|task| task.assignment.stage.is_regional() && task.read.is_ok());
+                let is_shared = assignment.stage.is_regional() && other_task.is_some();
+                assert!(
+                    !is_shared || !self.model.is_memory_tight,
+                    "{} does not fit on {node}",
+                    assignment.task
+                );
+                self.machines.start(number(node), assignment, self.model, self.now);
+            }
+        }
+    }
+
+    /// The receipts that a worker sends once it has this one: none until the last attempt of its call has ended.
+    fn reply(&mut self, receipt: Receipt) -> Vec<Receipt> {
+        let (machine, call) = (&mut self.machines.all[number(&receipt.node)], self.calls[&receipt.attempt]);
+        machine.unsent.push(receipt);
+        let goes_on = machine.running.iter().any(|task| self.calls[&task.assignment.attempt] == call);
+        machine.unsent.extract_if(.., |each| !goes_on && self.calls[&each.attempt] == call).collect()
+    }
+
+    fn act(&mut self, action: Action) {
         match action {
             Action::Record { pace } => {
                 assert_eq!(pace.region_hosts.len(), self.model.regions as usize);
@@ -300,25 +331,11 @@ impl<'a> World<'a> {
                 assert!(self.pace.replace(pace.clone()).is_none(), "the pace was recorded twice");
                 self.events.push(Event::Recorded(pace));
             }
-            Action::Run { node, assignment } => match &self.machines.all[number(&node)] {
-                machine if machine.is_dead || machine.is_unheard => {
-                    self.events
-                        .push(Event::Crashed { attempt: assignment.attempt, reason: "refused".into() });
-                }
-                machine => {
-                    let other_task = machine
-                        .running
-                        .iter()
-                        .find(|task| task.assignment.stage.is_regional() && task.read.is_ok());
-                    let is_shared = assignment.stage.is_regional() && other_task.is_some();
-                    assert!(
-                        !is_shared || !self.model.is_memory_tight,
-                        "{} does not fit on {node}",
-                        assignment.task
-                    );
-                    self.machines.start(number(&node), *assignment, self.model, self.now);
-                }
-            },
+            Action::Run { node, assignments } => {
+                let call = (assignments[0].task.stage, assignments[0].attempt);
+                self.calls.extend(assignments.iter().map(|each| (each.attempt, call)));
+                assignments.into_iter().for_each(|assignment| self.start(&node, assignment));
+            }
             Action::Cancel { node, attempt } => {
                 self.machines.cancel(number(&node), |work| work.attempt == attempt)
             }
@@ -457,9 +474,11 @@ impl<'a> World<'a> {
 
     pub fn kill_worker(&mut self, node: usize) {
         self.machines.all[node].kept.clear();
-        for task in std::mem::take(&mut self.machines.all[node].running) {
-            let crash = Event::Crashed { attempt: task.assignment.attempt, reason: "killed".into() };
-            self.events.extend(self.is_ours(task.assignment.attempt).then_some(crash));
+        let Machine { running, unsent, .. } = &mut self.machines.all[node];
+        let running = running.drain(..).map(|task| task.assignment.attempt);
+        for attempt in Vec::from_iter(unsent.drain(..).map(|receipt| receipt.attempt).chain(running)) {
+            let crash = Event::Crashed { attempt, reason: "killed".into() };
+            self.events.extend(self.is_ours(attempt).then_some(crash));
         }
     }
 

@@ -1,0 +1,43 @@
+//! Many nodes with several shards each, whose tasks are sent in chains.
+
+use std::collections::BTreeSet;
+
+use kestrel_task::{Kind, Stage};
+use rayon::prelude::*;
+
+use crate::faults::{Fault, Trouble};
+use crate::model::Model;
+use crate::world::World;
+
+const NODES: u32 = 112;
+const SHARDS: u32 = 730;
+
+#[test]
+fn a_stage_of_shards_takes_about_one_call_for_each_node_and_moves_few_shards() {
+    let model = Model::new(0, NODES, SHARDS, 8);
+    let mut world = World::lifelike(&model, 1, 0);
+    let report = world.run(&[]).unwrap();
+    assert_eq!((report.tasks_redone, report.faults.len()), (0, 0));
+    assert!(report.kinds[&Kind::Shard].network_bytes < report.kinds[&Kind::Shard].read_bytes / 20);
+    for stage in [Stage::Sample, Stage::Probe, Stage::Scan, Stage::Route] {
+        let calls = BTreeSet::from_iter(world.calls.values().filter(|call| call.0 == stage)).len();
+        assert!(calls < 3 * NODES as usize / 2, "{stage:?} took {calls} calls");
+    }
+}
+
+#[test]
+fn no_fault_in_the_middle_of_a_chain_changes_the_result_or_is_waited_out() {
+    let model = Model::new(0, NODES, SHARDS, 8);
+    let calm = World::lifelike(&model, 1, 0).run(&[]).unwrap();
+    let cases = [Stage::Sample, Stage::Route].map(|stage| Trouble::ALL.map(|trouble| (stage, trouble)));
+    cases.concat().into_par_iter().for_each(|(stage, trouble)| {
+        let mut fault = Some(Fault { trouble, node: 5, start: 0.0, end: f64::INFINITY });
+        let ending = World::lifelike(&model, 1, 0).run_with(|world| {
+            let is_midway = world.machines.all[5].unsent.iter().any(|receipt| receipt.task.stage == stage);
+            fault.take_if(|_| is_midway).into_iter().for_each(|fault| world.switch(fault, true));
+        });
+        let report = ending.unwrap_or_else(|failure| panic!("{trouble:?} in {stage:?}: {failure:?}"));
+        assert!(fault.is_none() && report.digest == calm.digest, "{trouble:?} in {stage:?}");
+        assert!(report.seconds < calm.seconds + 20.0, "{trouble:?} in {stage:?}: {} s", report.seconds);
+    });
+}
