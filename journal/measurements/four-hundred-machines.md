@@ -104,3 +104,11 @@ That is 3.3 times the even time, where the aim is 2.0. `verify` was not run on i
 
 **The question.** Does 08b52fe give `0dfe61a4…` on the input that gave it to today's code? If not, one of them loses a neighbour at a size that no one machine holds.
 A digest does not depend on the cluster's shape, so 80 hosts of five cores will do, on which 08b52fe is fastest.
+
+**The answer: it does** (`1200m-400-nodes-08b52fe-digest`). So both give the same 1.2 billion rows on the same input. We infer that the recorded `e327dd0d…` came from other bits; that input is gone.
+We cancelled a first job, since 08b52fe [cut its regions into 52 segments](../bugs/one-probe-made-segments.md), and fixed the layout for the second: 569 s at 2.10, calm and without scores.
+
+## The missing fifth of each core
+
+**The question.** In `match`, which moves no bytes, a worker got 0.89 of its core on 100 machines, 0.86 on 128, and 0.82 on 400. Who takes the rest, and how much of it is ours?
+Six one-core machines can show the constant part, and what idle connections cost there.
