@@ -56,15 +56,6 @@ impl Need {
         Need { task, has_leads: false, wanted: u32::MAX, ..*self }
     }
 
-    /// Splits a redone `sketch` in two, unless another region waits for its sketches. Scouts need only its radii and
-    /// ranks, which take a third of its time. The order of what was sent is then still missed, and is redone while they search.
-    fn put_off_sent(&mut self, outputs: &[Kind]) {
-        let bit = |kind| outputs.iter().position(|output| *output == kind).map_or(0, |at| 1 << at);
-        if self.wanted & bit(Kind::Support) == 0 && self.wanted != bit(Kind::Sent) {
-            self.wanted &= !bit(Kind::Sent);
-        }
-    }
-
     /// The outputs that it must write.
     pub fn wanted(&self, graph: &Graph) -> Vec<Kind> {
         let outputs = graph.spec(self.task.stage).outputs.iter().enumerate();
@@ -210,9 +201,6 @@ impl Lineage {
             for loss in lost[kind as usize].iter().filter(|loss| loss.is_missed) {
                 needs[loss.index as usize].get_or_insert(need(loss.index, true, 0)).wanted |= 1 << bit;
             }
-        }
-        if stage == Stage::Sketch && self.graph().layout().has_scouts() {
-            needs.iter_mut().flatten().for_each(|need| need.put_off_sent(&spec.outputs));
         }
         for &input in &spec.inputs {
             self.wait_for(stage, input, &mut needs, &mut lost[input.kind() as usize]);

@@ -461,10 +461,6 @@ impl Model {
         let [scouting, sifting] = light::scouting_and_sifting(served.stage, self.record.is_some());
         match task.stage {
             Stage::Lighten => light::LIGHTENING_SHARE * home_seconds(),
-            // It only walks the plan, and codes nothing.
-            Stage::Sketch if ![Kind::Support, Kind::Sent].iter().any(|kind| work.wanted.contains(kind)) => {
-                0.4 * whole(task)
-            }
             _ if task != served => {
                 let has_copy = |last: TaskId| {
                     last != last.served() && self.graph.region(last) == self.graph.region(task)

@@ -60,16 +60,17 @@ fn the_recorded_full_load_ends_match_as_it_really_did_and_rebuilds_a_region_in_t
 }
 
 #[test]
-fn neither_the_scouts_of_a_lost_region_nor_its_neighbours_wait_for_what_they_do_not_read() {
+fn a_lost_region_is_sketched_once_more_and_its_neighbours_do_not_wait_for_its_match() {
     let scaling = Scaling { machines: Some(40), bytes: 0.5, has_true_forecast: true, ..Scaling::NONE };
     let model = Model::recorded(Record::new(&full_load(), scaling).unwrap());
     let loss = Loss { after: Some(Stage::Refine), seconds: 0.0, region: Some(7) };
     let report = Scenario::of(vec![loss]).run(&model).ending.unwrap();
-    let (sketched, matched) = (last_end(&report, Stage::Sketch), last_end(&report, Stage::Match));
+    let matched = last_end(&report, Stage::Match);
     let begun_before = |stage, end| {
         report.timeline.iter().filter(|span| span.task.stage == stage && span.start < end).count()
     };
-    assert!(begun_before(Stage::ScoutRematch, sketched) > 0);
+    assert_eq!(begun_before(Stage::Sketch, matched), model.regions as usize + 1);
+    assert!(begun_before(Stage::ScoutRematch, matched) > 0);
     assert!(begun_before(Stage::Measure, matched) >= model.regions as usize - 2);
 }
 
