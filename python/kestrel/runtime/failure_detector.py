@@ -33,6 +33,9 @@ _HOSTS_LOST_AT_ONCE = 2
 _DOUBT_SECONDS = 4.0
 _PING_INTERVAL_SECONDS = 0.1
 _PINGS_PER_SECOND_MAX = 1500
+#: Where the limit on silence is long, pings are this share of it apart. Each costs both ends a few packets, and a
+#: coordinator of one core would otherwise spend much of it on them.
+_PING_INTERVAL_SHARE = 0.25
 #: Late in a job every task soon waits for a lost node, so a mistake costs less than a delay.
 _SILENCE_SECONDS_LATE = 0.4
 #: But the longer a job has run, the more a mistake throws away, and the less a second matters.
@@ -83,8 +86,12 @@ def _in_doubt(silent: list[Member], members: list[Member]) -> list[Member]:
 def _usual_silence(job_round: int, job_seconds: float, nodes: int) -> float:
     """The seconds after which a silent store counts as down, unless a recent mistake has raised them."""
     least = _SILENCE_SECONDS_LATE if job_round >= 2 else _SILENCE_SECONDS
+    return max(least, _earned_silence(job_seconds, nodes))
+
+
+def _earned_silence(job_seconds: float, nodes: int) -> float:
     earned = max(_SILENCE_SHARE_OF_JOB * job_seconds, _SILENCE_SECONDS_PER_NODE * nodes)
-    return min(max(least, earned), _SILENCE_SECONDS_LONG_JOB)
+    return min(earned, _SILENCE_SECONDS_LONG_JOB)
 
 
 class FailureDetector:
@@ -222,7 +229,9 @@ class FailureDetector:
             elif self._cut_off_at is None:
                 self._cut_off_at = started
             time.sleep(len(members) / _PINGS_PER_SECOND_MAX)
-            self._ping_now.wait(_PING_INTERVAL_SECONDS if self._listeners else _IDLE_INTERVAL_SECONDS)
+            share = _PING_INTERVAL_SHARE * _earned_silence(self._job[1], len(members))
+            interval = max(_PING_INTERVAL_SECONDS, share)
+            self._ping_now.wait(interval if self._listeners else _IDLE_INTERVAL_SECONDS)
             self._ping_now.clear()
 
     def _ping_the_silent(self) -> None:

@@ -66,8 +66,9 @@ impl Server {
             .initial_connection_window_size(wire::CONNECTION_WINDOW_BYTES)
             .max_concurrent_streams(wire::STREAMS_PER_CONNECTION_MAX)
             .max_frame_size(wire::HTTP2_FRAME_BYTES)
-            // Frees the drafts and buffers of clients that vanished.
-            .http2_keepalive_interval(Some(Duration::from_secs(30)))
+            // Frees the idle sockets of clients that vanished; `Visit::watch` ends their calls sooner. It is rare because
+            // every node has a connection to every other, so its cost grows with the cluster.
+            .http2_keepalive_interval(Some(Duration::from_secs(1800)))
             .http2_keepalive_timeout(Some(Duration::from_secs(30)));
 
         let node = Arc::new(Node::new(folder, config));

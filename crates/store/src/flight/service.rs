@@ -17,7 +17,7 @@ use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryStreamExt};
 use subtle::ConstantTimeEq;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
-use tokio::task::JoinHandle;
+use tokio::task::JoinSet;
 use tonic::transport::server::TlsConnectInfo;
 use tonic::{Request, Response, Status, Streaming};
 
@@ -84,6 +84,11 @@ impl Caller {
 
     fn may_write(&self) -> bool {
         self.access == Access::Write
+    }
+
+    /// See [`Visit::watch`].
+    fn watch(&self) -> JoinSet<()> {
+        self.visit.clone().map(Visit::watch).unwrap_or_default()
     }
 
     fn lane(&self, usual: Lane) -> Lane {
@@ -258,6 +263,7 @@ impl Node {
     async fn put(&self, request: Request<Streaming<FlightData>>) -> Result<Stat> {
         self.expect_writer(&Caller::of(&request))?;
         self.expect_gate(&[])?;
+        let _watch = Caller::of(&request).watch();
         let _permit = self.uploads.acquire().await;
         let mut messages = request.into_inner();
         let mut next = async || messages.message().await?.ok_or_else(|| wire::invalid("a put ends early"));
@@ -344,7 +350,8 @@ fn perform(command: Command, node: &Node) -> Bytes {
 /// An answer's share of the bytes for sending, while it waits for its caller to take them.
 struct Unsent {
     _permit: Option<OwnedSemaphorePermit>,
-    eviction: Option<JoinHandle<()>>,
+    /// They end the connection of a caller that has vanished, or that keeps others waiting.
+    _watches: JoinSet<()>,
 }
 
 impl Unsent {
@@ -358,13 +365,9 @@ impl Unsent {
             }
             visit.end();
         };
-        Self { _permit: permit, eviction: reader.zip(budget).map(evict).map(tokio::spawn) }
-    }
-}
-
-impl Drop for Unsent {
-    fn drop(&mut self) {
-        self.eviction.iter().for_each(JoinHandle::abort);
+        let mut watches = caller.watch();
+        reader.zip(budget).map(|reader| watches.spawn(evict(reader)));
+        Self { _permit: permit, _watches: watches }
     }
 }
 

@@ -10,10 +10,12 @@ use std::pin::Pin;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, Mutex};
 use std::task::{Context, Poll};
+use std::time::Duration;
 
 use futures::task::AtomicWaker;
 use rustix::process::{Resource, getrlimit};
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+use tokio::task::JoinSet;
 
 use super::connection::Counted;
 
@@ -25,6 +27,8 @@ const CONNECTIONS_MAX: u64 = 4096;
 const READERS_SENT_BYTES_MAX: u64 = 64 << 20;
 /// That is checked each time a connection has sent this much more.
 const SENT_BYTES_PER_CHECK: u64 = 16 << 10;
+/// A caller pings while its call is open, so one that sends nothing for this long has vanished.
+const SILENT_SECONDS_MAX: u32 = 60;
 
 /// What a caller has shown that it may do.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -49,6 +53,20 @@ impl Visit {
     pub fn end(&self) {
         self.is_ended.store(true, Ordering::SeqCst);
         self.task.wake();
+    }
+
+    /// Until the result is dropped, closes the connection if its caller vanishes. That frees what its calls hold.
+    /// It counts short sleeps, so that a pause of this process is not held against the caller.
+    pub fn watch(self: Arc<Self>) -> JoinSet<()> {
+        JoinSet::from_iter([async move {
+            let (mut heard, mut silent_seconds) = (0, 0);
+            while silent_seconds < SILENT_SECONDS_MAX {
+                tokio::time::sleep(Duration::from_secs(1)).await;
+                let before = std::mem::replace(&mut heard, self.sent_bytes.load(Ordering::Relaxed));
+                silent_seconds = if heard == before { silent_seconds + 1 } else { 0 };
+            }
+            self.end();
+        }])
     }
 }
 

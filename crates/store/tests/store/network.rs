@@ -7,7 +7,7 @@ use std::sync::atomic::{AtomicBool, AtomicU32, Ordering};
 use std::thread;
 use std::time::Duration;
 
-use kestrel_store::{Durability, ErrorKind, Peer, Sections};
+use kestrel_store::{Client, Durability, ErrorKind, Peer, Sections};
 
 use crate::rig::{Disk, GO, Node, batch, blob, client, failure, name, own};
 
@@ -236,4 +236,34 @@ fn more_callers_than_the_server_has_room_for_all_finish() {
             });
         }
     });
+}
+
+#[test]
+fn a_vanished_callers_uploads_make_way_and_a_slow_callers_go_on() {
+    let (node, local, patience) = (Node::start("a"), Disk::new(), Duration::from_secs(300));
+    let (proxy, machines) = replaceable(&node.peer);
+    let begin = |client: &Client, peer: &Peer, file: &str| {
+        let mut writer = local.folder.create_blob(&name(file)).unwrap();
+        writer.append(b"rows").unwrap();
+        (client.put_growing(peer, &writer, Durability::Scratch).unwrap(), writer)
+    };
+    let await_requests = |count| {
+        while node.counter("requests") < count {
+            thread::sleep(Duration::from_millis(10));
+        }
+    };
+    let (live, doomed) = (client().impatient(patience, None), client().impatient(patience, None));
+    let slow = begin(&live, &node.peer, "slow");
+    await_requests(1);
+    // More than a node takes at once.
+    let _stuck = Vec::from_iter((0..40).map(|at| begin(&doomed, &proxy, &format!("stuck-{at}"))));
+    await_requests(41);
+    machines.store(0, Ordering::SeqCst);
+
+    let late = begin(&client().impatient(patience, None), &node.peer, "late");
+    for (upload, writer) in [late, slow] {
+        let sealed = writer.seal().unwrap();
+        assert_eq!(upload.finish(patience, &GO), Ok(sealed.stat()));
+    }
+    assert_eq!(node.disk.names().len(), 2);
 }
