@@ -106,15 +106,16 @@ fn best_holders(job: &Job, file: &File, reader: NodeId) -> Vec<NodeId> {
 
 /// Nodes on other hosts, the best placed first. All the tasks of a stage look the same distance round a ring of those,
 /// so each receives about as many copies as it sends. The distance changes with the stage, so that a node's copies scatter.
+/// Of those that are placed equally well, one that is kept from tasks comes last, since it may be busy running the cluster.
 fn mirrors(job: &Job, node: NodeId, stage: Stage) -> Vec<NodeId> {
     const GOLDEN_RATIO: f64 = 0.618_033_988_749_895;
     let mut ring = Vec::from_iter(job.nodes.hosts().flatten().copied());
     let own = ring.iter().position(|other| *other == node).expect("every node is on a host");
     ring.rotate_left(own);
-    let (here, mut by_rank) = ([job.nodes.location(node)], BTreeMap::<u8, Vec<NodeId>>::new());
+    let (here, mut by_rank) = ([job.nodes.location(node)], BTreeMap::<(u8, bool), Vec<NodeId>>::new());
     for other in ring.into_iter().filter(|other| job.nodes.can_store(*other) && !job.nodes.is_slow(*other)) {
         if let Some(rank) = job.setup.redundancy.rank(&here, job.nodes.location(other)) {
-            by_rank.entry(rank).or_default().push(other);
+            by_rank.entry((rank, !job.nodes.can_work(other))).or_default().push(other);
         }
     }
     let turn = (f64::from(stage as u8) * GOLDEN_RATIO).fract();
@@ -123,7 +124,7 @@ fn mirrors(job: &Job, node: NodeId, stage: Stage) -> Vec<NodeId> {
         let first = (seat + (turn * equals.len() as f64) as usize) % equals.len();
         equals.rotate_left(first);
         if stage == Stage::Finish {
-            spare_the_busy(job, &mut equals);
+            spare_the_busiest(job, node, &mut equals);
         }
         equals
     });
@@ -133,10 +134,15 @@ fn mirrors(job: &Job, node: NodeId, stage: Stage) -> Vec<NodeId> {
 
 /// Puts the least busy of the first few `mirrors` first, if the first is much busier. Taking a result costs a node about a
 /// quarter of its `finish`, and all wait for the last node to end that.
-fn spare_the_busy(job: &Job, mirrors: &mut [NodeId]) {
+///
+/// Only the busiest of those few and the sender is spared, or a whole copyset would send its results to one node.
+fn spare_the_busiest(job: &Job, sender: NodeId, mirrors: &mut [NodeId]) {
     let seconds = |at: usize| job.nodes[mirrors[at]].owning_seconds;
-    let least = (0..mirrors.len().min(MIRRORS)).min_by_key(|&at| seconds(at).to_bits()).unwrap_or(0);
-    if seconds(0) > (SPARED_MIRROR_FACTOR * seconds(least)).max(seconds(least) + SPARED_MIRROR_SECONDS_MIN) {
+    let few = 0..mirrors.len().min(MIRRORS);
+    let least = few.clone().min_by_key(|&at| seconds(at).to_bits()).unwrap_or(0);
+    let most = few.map(seconds).fold(job.nodes[sender].owning_seconds, f64::max);
+    let much = (SPARED_MIRROR_FACTOR * seconds(least)).max(seconds(least) + SPARED_MIRROR_SECONDS_MIN);
+    if seconds(0) == most && most > much {
         mirrors.swap(0, least);
     }
 }

@@ -8,7 +8,9 @@ use rayon::prelude::*;
 
 use crate::faults::Trouble;
 use crate::forever;
+use crate::machines::number;
 use crate::model::Model;
+use crate::parts::connected;
 use crate::world::World;
 
 const RACK_HOSTS: usize = 4;
@@ -38,6 +40,25 @@ fn every_durable_file_lies_in_as_many_racks_as_it_has_copies_and_in_one_copyset(
             assert_eq!((racks.len(), copysets.len()), (copies, 1), "{id} is on {hosts:?}");
         }
     }
+}
+
+#[test]
+fn no_node_takes_the_results_of_its_whole_copyset_and_one_that_is_kept_from_tasks_takes_none() {
+    let mut model = connected(15, None);
+    model.hardness = 10.0;
+    model.surprises.extend((4..15).map(|region| (region, f64::from(20 + region))));
+    let mut world = racked(&model, 2);
+    world.machines.is_lifelike = true;
+    world.machines.all[1].has_no_worker = true;
+    world.run(&[]).unwrap();
+    let mut senders = BTreeMap::<usize, BTreeSet<&String>>::new();
+    for receipt in world.machines.all.iter().flat_map(|machine| &machine.receipts) {
+        for file in receipt.written.iter().filter(|file| file.kind == Kind::FinishRows) {
+            senders.entry(number(file.mirror.as_ref().unwrap())).or_default().insert(&receipt.node);
+        }
+    }
+    assert!(senders.values().all(|senders| senders.len() <= 2), "{senders:?}");
+    assert!(senders.len() >= 8 && !senders.contains_key(&1), "{senders:?}");
 }
 
 #[test]
