@@ -112,3 +112,10 @@ We cancelled a first job, since 08b52fe [cut its regions into 52 segments](../bu
 
 **The question.** In `match`, which moves no bytes, a worker got 0.89 of its core on 100 machines, 0.86 on 128, and 0.82 on 400. Who takes the rest, and how much of it is ours?
 Six one-core machines can show the constant part, and what idle connections cost there.
+
+**The answer** is in [quiet-cores](../designs/quiet-cores.md).
+
+## The third 400
+
+**The question.** Does a coordinator of one core keep up, now that it pings less and sends tasks in batches? Do the workers get more of their cores, and does `verify` take a quarter of the job?
+All three costs grow with the count of real peers, so fewer machines cannot tell.
