@@ -25,7 +25,7 @@ TYPED = $(filter-out $(file < scripts/untyped-files),$(shell find python bench -
 # The versions of etcd that the tests of upgrades name.
 ETCDS := $(addprefix $(BIN)/etcd-,3.5.16 3.5.37 3.6.18 3.7.5)
 
-.PHONY: build demo demo-cluster demo-ray test test-rust test-local test-clusters test-upgrades test-seeds test-others faults ray-faults planted-bugs recipes peers docs lint format wheel lock build-tools cluster-tools test-tools
+.PHONY: build demo demo-cluster demo-ray test test-rust test-local test-clusters test-upgrades test-seeds test-others faults ray-faults planted-bugs recipes peers docs lint lint-deploy format wheel lock build-tools cluster-tools test-tools
 
 build: build-tools cluster-tools .venv/installed  ## Release build; leaves .venv/bin/kestrel
 	VIRTUAL_ENV=$(CURDIR)/.venv maturin develop --release --locked
@@ -81,7 +81,7 @@ peers: build .venv-peers/installed  ## Wall time beside Faiss, SciPy and pykdtre
 docs: build .venv-docs/installed  ## The documentation site, in site/
 	.venv-docs/bin/sphinx-build --quiet --fail-on-warning --builder html docs site
 
-lint: build  ## Formatting, lints and types, without changing anything
+lint: build lint-deploy  ## Formatting, lints and types, without changing anything
 	cargo fmt --all --check
 	ruff format --check
 	ruff check
@@ -89,6 +89,11 @@ lint: build  ## Formatting, lints and types, without changing anything
 	mypy $(TYPED)
 	python -m mypy.stubtest kestrel._native
 	$(SPARE_TIME) cargo clippy --quiet --release --locked --workspace --all-targets -- -D warnings
+
+# Ansible needs UTF-8, and streams that block.
+lint-deploy: .venv-deploy/installed
+	said=$$(PATH=$(CURDIR)/.venv-deploy/bin:$$PATH LC_ALL=C.UTF-8 ansible-lint --offline --profile production \
+		--project-dir deploy/ansible deploy/ansible </dev/null 2>&1) || { echo "$$said"; exit 1; }
 
 format: build-tools .venv/installed
 	cargo fmt --all
@@ -103,6 +108,8 @@ lock: .venv/installed  ## Pin the Python dependencies again, after a change to p
 		--all-extras pyproject.toml --output-file requirements.lock
 	for group in docs peers; do uv pip compile --quiet --system-certs --universal --no-header --no-annotate \
 		--python-version 3.11 --group $$group --output-file requirements-$$group.lock; done
+	uv pip compile --quiet --system-certs --python-platform linux --no-header --no-annotate \
+		--python-version 3.11 deploy/ansible/requirements.txt --output-file requirements-deploy.lock
 
 .venv-%/installed: requirements-%.lock | .venv/installed
 	uv venv --quiet --allow-existing --python $(BIN)/python $(@D)

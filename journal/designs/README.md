@@ -113,8 +113,9 @@ Each entry records one decision: the problem, the options with their numbers, th
 | [memory](memory.md) | Why did a job take twice its `--memory`? | Freed memory that was kept, columns for wide vectors, and pairs held twice. | Yes. |
 | [changing-inputs](changing-inputs.md) | What if an input changes between two reads? | Each file's version is pinned, and checked after every read. | Yes. |
 
-## Tests
+## Tests and deployment
 
 | Entry | Question | Answer | Does it stand? |
 |---|---|---|---|
+| [deployment](deployment.md) | How are 400 machines set up? | By an Ansible playbook, since hosts have fixed addresses and their own disks. | Yes. |
 | [shorter-ci](shorter-ci.md) | How does CI fit in twenty minutes? | By running its parts side by side, with cores set aside for the fault seeds. | Yes. |
