@@ -75,6 +75,7 @@ Earlier bugs share two entries: [those that the first fault tests found](first-f
 - [`--where` refused some values as `outliers` lists them](where-refused-listed-values.md)
 - [An option that was given twice kept only its last value](repeated-option.md)
 - [A feed that was read from a copy could change unseen, and `--reject-to` could blame a good row](copies-of-a-feed.md)
+- [The workers of two releases could share a job](two-releases-in-one-job.md)
 
 ## Lost data
 

@@ -239,7 +239,8 @@ class Driver:
     def _run(self, node: str, attempts: list[int], assignments: str) -> None:
         actor = self._live_nodes[node].actor
         self._actors.update(dict.fromkeys(attempts, actor))
-        actor.run.remote(assignments).future().add_done_callback(partial(self._on_reply, attempts))
+        reply = actor.run.remote(f"{_native.TASK_FORMAT}\n{assignments}").future()
+        reply.add_done_callback(partial(self._on_reply, attempts))
 
     def _on_reply(self, attempts: list[int], reply: Future) -> None:
         for attempt in attempts:

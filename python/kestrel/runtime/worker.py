@@ -29,8 +29,14 @@ class TaskRunner:
             self._worker.release(None)
 
     def run(self, assignment: str) -> str:
-        """Runs a task, or a chain of them. Each assignment and each receipt is a line of JSON."""
-        return self._worker.run(assignment)
+        """Runs a task, or a chain of them. Each assignment and each receipt is a line of JSON.
+
+        A line with the driver's format of tasks comes first. Those of two formats could misread each other's files.
+        """
+        task_format, _, tasks = assignment.partition("\n")
+        if task_format != str(_native.TASK_FORMAT):
+            raise ValueError("its worker runs another release than the coordinator: upgrade every host")
+        return self._worker.run(tasks)
 
     @ray.method(concurrency_group="control")
     def cancel(self, folder: str, attempt: int | None = None) -> None:
