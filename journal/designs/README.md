@@ -109,6 +109,7 @@ Each entry records one decision: the problem, the options with their numbers, th
 | [one-process](one-process.md) | What does `kestrel knn` spend beside the search? | Mostly fresh memory. Several small regions can beat one. | The choices do. The figures are old. |
 | [float64](float64.md) | How can float64 be answered exactly by a float32 search? | Rank a few more candidates in float64, prove each row by the rounding's error, and search the others again. | Yes. |
 | [index-and-radius](index-and-radius.md) | How do a saved index, a radius, small calls and CSV fit in? | Store only the points; bound the join; skip the plan; convert to Parquet. Small calls still lose to the peers. | Yes. |
+| [negative-ids](negative-ids.md) | How can signed ids tie in their own order, at no cost to other jobs? | Files hold their bits, and only a job that has a negative one flips the top bit. | Yes. |
 | [small-calls](small-calls.md) | Why does a search of two points take milliseconds? | Threads and a folder. Keeping the first and deferring the second takes 1,000 × 3 from 5.4 ms to 3.3. | Yes. |
 | [memory](memory.md) | Why did a job take twice its `--memory`? | Freed memory that was kept, columns for wide vectors, and pairs held twice. | Yes. |
 | [changing-inputs](changing-inputs.md) | What if an input changes between two reads? | Each file's version is pinned, and checked after every read. | Yes. |

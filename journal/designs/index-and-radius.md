@@ -55,7 +55,7 @@ Arrow reads every cell as text. Its own guesses would round a feature twice, by 
 Of 48 forms in which a spreadsheet or a person might save one sample, one was misread in silence: a last row called Total became a point. It is now refused, if the first column says so.
 A line of spaces was refused, and is now skipped. Units, separators of thousands and titles are refused with their line.
 
-Whole decimals are keys, like strings, since 38 digits do not fit an id. **Negative ids are still refused.** To tie in signed order they need a bias in the stored shards, the digest, the kept columns and `verify` alike.
+Whole decimals are keys, like strings, since 38 digits do not fit an id. Negative ids have [their own entry](negative-ids.md).
 
 ## The lakes
 

@@ -306,6 +306,8 @@ class Input:
     shard_rows: int
     is_numbered: bool
     has_key: bool
+    has_negative_ids: bool
+    def has_huge_ids(self) -> bool: ...
     @staticmethod
     def open(
         paths: Sequence[str | PathLike[str]],

@@ -16,6 +16,8 @@ from deltalake import DeltaTable, write_deltalake
 from kestrel import errors
 from kestrel.datasets import cards
 
+from tests import signed
+
 from .faults import require_nothing_held
 from .sandbox import S3Server, finish, send, wait_for
 
@@ -100,6 +102,15 @@ def test_one_worker_reads_a_table_and_keeps_the_type_of_its_ids(sandbox, tmp_pat
     assert report["digest"] == kestrel.knn(vectors[1000:], 5, ids=np.arange(1000, 5000)).report["digest"]
     assert (report["inputs"], report["id_type"]) == ([f"{table}@v1"], "int32")
     sandbox.run("verify", table, out, *columns)
+
+
+def test_negative_ids_tie_in_signed_order(sandbox, tmp_path):
+    table, path, out = signed.points("int64", 3000), tmp_path / "in.parquet", tmp_path / "out"
+    pq.write_table(table, path, write_statistics=False)
+    sandbox.run("knn", path, out, *ON_RAY, "--workers=2", "--regions=3", "--scores", "--keep=card")
+    twin = kestrel.knn(signed.shifted(table), 5, scores=True, keep="card")
+    signed.assert_twins(pq.read_table(out).sort_by("id"), twin.to_arrow().sort_by("id"))
+    assert kestrel.groups(out)["id"][0].as_py() + 2**63 == twin.report["duplicate_groups"][0]["id"]
 
 
 def test_queries_by_cosine_equal_those_of_one_process(sandbox, local, points):

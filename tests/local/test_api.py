@@ -150,7 +150,7 @@ def lists(vectors, ids=(1, 2)):
         ([[0.1], [0]], {"metric": "cosine"}, r"row 1 \(id 1\) is a zero vector"),
         ([[0.1], [np.nan]], {"metric": "cosine"}, r"row 1 \(id 1\) holds NaN"),
         ([[0], [1]], {"ids": [1]}, "give 2 integers"),
-        ([[0], [1]], {"ids": [1, -1]}, "row 1 has the negative id -1"),
+        ([[0], [1]], {"ids": [-1, -1]}, "row 1 repeats id -1,"),
         ([[0], [1]], {"ids": [4, 4]}, "row 1 repeats id 4, from row 0"),
         ([[1], [0]], {"metric": "cosine"}, r"row 1 \(id 1\) is a zero vector"),
         ([[0], [1]], {"metric": "manhattan"}, "metric is 'manhattan': choose euclidean or cosine"),

@@ -148,7 +148,6 @@ BAD_TABLES = {
     "row 1500 has 6 values": table(vectors=ONE_SHORT_ONE_LONG),
     "row 1500 has 8 values": table(vectors=ONE_LONG_ONE_SHORT),
     "row 1500 has a null id": with_id(1500, None),
-    "row 1500 has the negative id -4": with_id(1500, -4),
     "row 1500 repeats id 6, from row 2 of": with_id(1500, 6),
     'has no column "vector", only "id", "x"; name the right one with --vector-column': (
         table().rename_columns(["id", "x"])

@@ -131,6 +131,16 @@ impl Input {
         self.0.id_type().to_string()
     }
 
+    #[getter]
+    fn has_negative_ids(&self) -> bool {
+        self.0.has_negative_ids()
+    }
+
+    /// Whether any id is 2⁶³ or more. This may read them all.
+    fn has_huge_ids(&self, py: Python<'_>) -> PyResult<bool> {
+        uninterrupted(py, || Ok(self.0.has_huge_ids()?))
+    }
+
     /// Whether these are tables without integer ids, whose rows are numbered.
     #[getter]
     fn is_numbered(&self) -> bool {

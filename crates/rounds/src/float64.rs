@@ -37,7 +37,8 @@ pub fn search_float64(
 ) -> Result<TaskOutput> {
     let context = Context { index: 0, spec, files };
     [points].into_iter().chain(queries).try_for_each(Input::check_ids)?;
-    let ids = points.ids(0..points.rows())?;
+    let mut ids = points.ids(0..points.rows())?;
+    spec.id_flip().apply(&mut ids);
     assert!(u32::try_from(ids.len()).is_ok(), "a matrix in memory has fewer than 2^32 rows");
     // A point's list is its first k + 1 points, less itself.
     let (is_own, asking) = (queries.is_none(), queries.unwrap_or(points));
@@ -51,7 +52,8 @@ pub fn search_float64(
     let merged_bytes = if blocks.len() > 1 { 12 * wanted } else { 0 };
     let batch_rows = rows_at_once(asking, Float64Index::query_bytes(spec.dim, wanted) + merged_bytes);
     let index_of = |rows| {
-        let block = points.read_float64(rows)?;
+        let mut block = points.read_float64(rows)?;
+        spec.id_flip().apply(&mut block.ids);
         context.search(|stop| Float64Index::build(block, stop))
     };
 
@@ -88,7 +90,8 @@ pub fn search_float64(
         return writer.finish();
     }
     for batch in asking.cut(asking.rows().div_ceil(batch_rows)) {
-        let batch = asking.read_float64(batch)?;
+        let mut batch = asking.read_float64(batch)?;
+        spec.id_flip().apply(&mut batch.ids);
         let search = |index: &Float64Index, so_far: Option<&Lists>| {
             let limit = |row| so_far.and_then(|lists| lists.row(row).1.get(wanted - 1).copied());
             let limits = Vec::from_iter((0..batch.ids.len()).map(|row| limit(row).unwrap_or(f64::INFINITY)));

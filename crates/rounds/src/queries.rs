@@ -87,7 +87,8 @@ pub fn route(context: Context) -> Result<TaskOutput> {
     }
     QUERY_IDS.write(context.files, buckets.into_iter().map(|(bucket, ids)| (bucket, QueryIds(ids))))?;
     let block = |(task, rows): (u32, Vec<u32>)| {
-        let Points { ids, coords, .. } = queries.select(&rows);
+        let Points { mut ids, coords, .. } = queries.select(&rows);
+        context.spec.id_flip().apply(&mut ids);
         (task, Queries { ids, coords })
     };
     QUERIES.write(context.files, tasks.into_iter().map(block))?;

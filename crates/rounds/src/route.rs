@@ -16,10 +16,11 @@ const RUN_COORDS: usize = 1 << 18;
 pub fn route(context: Context) -> Result<TaskOutput> {
     let Context { spec, files, .. } = context;
     let plan = Plan::read(files)?;
-    let points = files.shard()?;
+    let mut points = files.shard()?;
     let layout = read_layout(files)?;
     let is_packed = !spec.routes_unpacked(layout);
     ids::send(context, &points.ids, is_packed)?;
+    spec.id_flip().apply(&mut points.ids);
 
     let cells = plan.assign(&points);
     let segment_of = |row: u32| plan.segment_of(cells[row as usize], points.vector(row as usize)) as usize;

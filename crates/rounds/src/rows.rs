@@ -3,7 +3,7 @@
 use std::io::Write;
 
 use kestrel_tables::{EncodedGroup, ResultWriter, Rows, Written, encode_group};
-use kestrel_task::{Kind, Metric, Result, TaskError, TaskOutput};
+use kestrel_task::{JobSpec, Kind, Metric, Result, TaskError, TaskOutput};
 use rayon::prelude::*;
 
 use crate::Context;
@@ -46,8 +46,9 @@ impl Group {
         self.distances.extend(squared.iter().map(|&squared| metric.distance(squared)));
     }
 
-    fn rows<'a>(&'a self, k: usize, dictionary: &'a [u64]) -> Rows<'a> {
-        Rows { k, ids: &self.ids, slots: &self.slots, dictionary, distances: &self.distances }
+    fn rows<'a>(&'a self, spec: &JobSpec, dictionary: &'a [u64]) -> Rows<'a> {
+        let (k, flip) = (spec.list_length(), spec.id_flip());
+        Rows { k, flip, ids: &self.ids, slots: &self.slots, dictionary, distances: &self.distances }
     }
 }
 
@@ -98,13 +99,12 @@ impl<'a> GroupWriter<'a> {
         if groups.is_empty() || !context.files.wants(kind) {
             return Ok(());
         }
-        let k = context.spec.list_length();
         if let Some(sink) = context.files.row_sink() {
             let put = |group| -> Result<Written> {
                 context.check_cancelled()?;
                 let group = fill(group);
                 sink.put(kind, &group.ids, &group.slots, dictionary, &group.distances);
-                Ok(Written::of(group.rows(k, dictionary)))
+                Ok(Written::of(group.rows(context.spec, dictionary)))
             };
             self.sunk =
                 self.sunk + groups.par_iter().map(put).try_reduce(Written::default, |a, b| Ok(a + b))?;
@@ -117,7 +117,7 @@ impl<'a> GroupWriter<'a> {
         let file = self.file.as_mut().expect("it was just made");
         for wave in groups.chunks(rayon::current_num_threads()) {
             context.check_cancelled()?;
-            let encode = |group: Group| encode_group(group.rows(k, dictionary));
+            let encode = |group: Group| encode_group(group.rows(context.spec, dictionary));
             let write = || self.encoded.drain(..).try_for_each(|group| file.append(group));
             let (written, next) = rayon::join(write, || wave.par_iter().map(&fill).map(encode).collect());
             written.map_err(storage)?;

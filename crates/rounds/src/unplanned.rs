@@ -38,7 +38,8 @@ pub fn search_unplanned(
         return search_float64(spec, files, points, queries);
     }
     let (context, k) = (Context { index: 0, spec, files }, spec.list_length());
-    let all = points.read_in_parallel(0..points.rows())?;
+    let mut all = points.read_in_parallel(0..points.rows())?;
+    spec.id_flip().apply(&mut all.ids);
     [points].into_iter().chain(queries).try_for_each(Input::check_ids)?;
     let index = context.search(|stop| Index::build_with(all, Kernel::chosen(), stop))?;
     let mut writer = GroupWriter::new(context, Kind::HomeRows);
@@ -61,7 +62,8 @@ pub fn search_unplanned(
     };
     let batches = queries.cut((queries.rows() * (32 + 4 * spec.dim + 12 * k) as u64).div_ceil(BATCH_BYTES));
     for (number, rows) in batches.iter().enumerate() {
-        let batch = queries.read_in_parallel(rows.clone())?;
+        let mut batch = queries.read_in_parallel(rows.clone())?;
+        spec.id_flip().apply(&mut batch.ids);
         let lists = context.search(|stop| {
             let poll = || {
                 files

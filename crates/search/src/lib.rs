@@ -22,6 +22,7 @@
 extern crate self as kestrel_search;
 
 mod float64;
+mod id_flip;
 mod index;
 mod layout;
 mod light;
@@ -35,6 +36,7 @@ pub mod simd;
 mod within;
 
 pub use float64::{Float64Index, Float64Points};
+pub use id_flip::IdFlip;
 pub use index::{Cancelled, Index};
 pub use light::Leads;
 pub use lists::Lists;

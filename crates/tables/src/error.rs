@@ -7,7 +7,7 @@ use std::sync::Once;
 use kestrel_task::TaskError;
 use parquet::errors::ParquetError;
 
-use crate::DIM_MAX;
+use crate::{DIM_MAX, IdType};
 
 /// A problem, and the file that has it. It prints as one line.
 #[derive(Debug, thiserror::Error)]
@@ -43,7 +43,7 @@ pub enum Problem {
     #[error("may have column \"{name}\" as {found}; name the right one with --{role}-column")]
     Ambiguous { role: &'static str, name: String, found: String },
     #[error(
-        "column \"{0}\" does not hold integers; ids must be uint64, int64 and not negative, or strings, \
+        "column \"{0}\" does not hold integers; ids must be integers or strings, \
          unless --id-column none numbers the rows"
     )]
     IdType(String),
@@ -67,29 +67,43 @@ pub enum Problem {
     NullVector(u64),
     #[error("row {0} is a sparse vector of Spark ML; convert the column with vector_to_array")]
     SparseVector(u64),
-    #[error("row {row} has the negative id {id}; ids must be from 0 to 2^64 - 1")]
-    NegativeId { row: u64, id: i64 },
+    #[error("has ids of 2^63 or more, and {0} has negative ones; no type holds both, so cast them to one")]
+    MixedSigns(String),
     #[error("row {row} (id {id}) holds {value}; drop the row or replace the value with a finite one")]
-    NotFinite { row: u64, id: u64, value: f64 },
+    NotFinite { row: u64, id: i128, value: f64 },
     #[error("row {row} (id {id}) holds {value:e}, too large for float32; scale the vectors down")]
-    TooLarge { row: u64, id: u64, value: f64 },
+    TooLarge { row: u64, id: i128, value: f64 },
     #[error(
         "row {row} (id {id}) holds the float64 {value:?}, which float32 cannot hold exactly; \
          cast to float32, or allow rounding with --round-float64 (in Python, round_float64=True)"
     )]
-    Inexact { row: u64, id: u64, value: f64 },
+    Inexact { row: u64, id: i128, value: f64 },
     #[error("row {row} (id {id}) is a zero vector, which has no cosine distance; drop the row")]
-    ZeroVector { row: u64, id: u64 },
+    ZeroVector { row: u64, id: i128 },
     #[error(
         "row {row} repeats id {id}, from row {first_row} of {first_file}; give each point its own id, \
          or number the rows with --id-column none"
     )]
-    RepeatedId { row: u64, id: u64, first_row: u64, first_file: String },
+    RepeatedId { row: u64, id: i128, first_row: u64, first_file: String },
 }
 
 impl Problem {
     pub(crate) fn damaged(reason: impl ToString) -> Self {
         Self::Damaged(reason.to_string())
+    }
+
+    /// Reads any id that it names, which was taken for a `u64`, as one of `id_type`.
+    pub(crate) fn with_id_type(mut self, id_type: IdType) -> Self {
+        if let Self::NotFinite { id, .. }
+        | Self::TooLarge { id, .. }
+        | Self::Inexact { id, .. }
+        | Self::ZeroVector { id, .. }
+        | Self::RepeatedId { id, .. } = &mut self
+            && id_type.is_signed
+        {
+            *id = (*id as i64).into();
+        }
+        self
     }
 
     pub(crate) fn in_file(self, file: impl ToString) -> TableError {

@@ -1,4 +1,4 @@
-//! The integer type of a user's ids. Inside the engine every id is a `u64`, and none is negative.
+//! The integer type of a user's ids. Inside the engine every id is a `u64`, and a negative one is its two's complement.
 
 use std::fmt;
 use std::str::FromStr;
@@ -14,7 +14,7 @@ impl IdType {
     /// The type of row numbers, and of the ids in every file that a task writes.
     pub const UINT64: Self = Self { is_signed: false, bits: 64 };
 
-    /// The narrowest type that holds the ids of both. Since none is negative, `uint64` holds all.
+    /// The narrowest type that holds the ids of both. If there is none it is `uint64`, which holds all that are not negative.
     pub fn common(self, other: Self) -> Self {
         let is_signed = self.is_signed || other.is_signed;
         let needed = |each: Self| if each.is_signed == is_signed { each.bits } else { 2 * each.bits };
@@ -23,6 +23,11 @@ impl IdType {
             _ => Self::UINT64,
         }
     }
+}
+
+/// Whether any of these ids is negative, or if their type is unsigned, 2⁶³ or more.
+pub(crate) fn has_top_bit(ids: &[u64]) -> bool {
+    ids.iter().fold(0, |bits, id| bits | id) >> 63 == 1
 }
 
 impl fmt::Display for IdType {

@@ -23,7 +23,14 @@ fn rows(leaves_room: bool) -> Vec<u8> {
     for count in GROUPS {
         let ids: Vec<u64> = (0..count as u64).collect();
         let slots: Vec<u32> = (0..count * K).map(|at| (at % count) as u32).collect();
-        let rows = Rows { k: K, ids: &ids, slots: &slots, dictionary: &ids, distances: &numbers(count * K) };
+        let rows = Rows {
+            k: K,
+            flip: Default::default(),
+            ids: &ids,
+            slots: &slots,
+            dictionary: &ids,
+            distances: &numbers(count * K),
+        };
         writer.append(encode_group(rows)).unwrap();
     }
     writer.finish().unwrap();

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use kestrel_search::IdFlip;
 use serde::{Deserialize, Serialize};
 
 use crate::{DuplicateGroup, Kind, Metric, Scoring};
@@ -18,6 +19,9 @@ pub struct JobSpec {
     /// For cosine, the shards already hold unit vectors.
     #[serde(default)]
     pub metric: Metric,
+    /// Whether the ids are signed, and some are below zero. See [`Self::id_flip`].
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub has_negative_ids: bool,
     /// The input is cut into this many shards, each small enough for one task.
     pub shards: u32,
     /// With these, the result has a row for each query instead of each point.
@@ -104,6 +108,11 @@ impl JobSpec {
     pub fn list_length(&self) -> usize {
         let candidates = self.points.saturating_sub(self.queries.is_none().into());
         self.k.min(usize::try_from(candidates).unwrap_or(usize::MAX))
+    }
+
+    /// What a task does to the ids that it takes from a shard, and again to those that it puts in a result.
+    pub fn id_flip(&self) -> IdFlip {
+        IdFlip::new(self.has_negative_ids)
     }
 
     /// How many hosts there are. If that was not recorded, each node is taken to be one.

@@ -20,6 +20,7 @@ from kestrel.errors import InputError
 from kestrel.io import inputs
 from kestrel.io.kept import joinable, types_of
 from kestrel.io.source import Source
+from kestrel.results.id_arrays import type_holding
 from kestrel.results.neighbors import Neighbors
 from kestrel.results.pairs import Pairs
 from kestrel.runtime import local
@@ -97,7 +98,8 @@ class Index:
         self.metric: str = settings["reading"]["metric"]
         self._settings, self._threads = settings, local.thread_count(threads)
         ranks = _ranks(self.ids)
-        self._are_ids_rows = ranks is None and (self.ids[0], self.ids[-1]) == (0, len(self) - 1)
+        self._id_range = np.array([self.ids.min(), self.ids.max()])
+        self._are_ids_rows = ranks is None and self._id_range.tolist() == [0, len(self) - 1]
         self._engine = _native.Index(points.input, self._threads, self.metric == "cosine", ranks)
         #: Those for the last k with which queries were given the score "lof".
         self._densities: dict[int, query_scores.Densities] = {}
@@ -153,7 +155,7 @@ class Index:
             values = query_scores.score(scoring, (rows, distances), lambda: self._densities_for(k, progress))
             report["duplicate_groups"] = []
             is_local = np.full(len(rows), scoring == "lof")
-        id_type = _native.common_id_type([self.ids.dtype.name, asked.ids.dtype.name])
+        id_type = type_holding(self._id_range, asked.ids)
         neighbors = rows.view(np.uint64) if self._are_ids_rows else self.ids[rows]
         with np.errstate(over="ignore"):
             lists = neighbors.astype(id_type, copy=False), distances.astype(np.float32, copy=False)
@@ -230,6 +232,7 @@ class Index:
 
         :meta private:
         """
+        type_holding(self._id_range, asked.ids)
         return RadiusSearch(self._engine, self.ids, *asked, squared_limit(radius, self.metric), self._threads)
 
     def queries_of(self, source: Source) -> Rows:

@@ -64,7 +64,7 @@ def knn(
         Make each point its own first neighbour, at distance zero, as UMAP and scanpy expect. It counts
         towards `k`, so the lists and any scores are those of `k - 1`. With `k=1`, scores go by the nearest other point.
     ids, query_ids : array of shape (n,), optional
-        Distinct and not negative. A matrix's rows are numbered from 0 without them.
+        Distinct integers. A matrix's rows are numbered from 0 without them.
     id_column, vector_column : str
         The names of a table's columns, in any letter case. `vector_column` may also be a list, with a
         column for each feature. One that looks like an id or an index is a feature only if it is in that list.
@@ -194,7 +194,7 @@ def _ids(source) -> np.ndarray:
 
 
 def _typed(ids: np.ndarray, id_type: str) -> np.ndarray:
-    """Ids are never negative, so a type of the same size needs no copy."""
+    """The engine holds each id's own bits, so a type of the same size needs no copy."""
     return ids.view(id_type) if np.dtype(id_type).itemsize == ids.itemsize else ids.astype(id_type)
 
 

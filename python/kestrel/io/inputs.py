@@ -131,7 +131,7 @@ def _table_of_fields(records: np.ndarray):
 
 def _refuse_other_ids(points: Input, column) -> None:
     """A kept column `id` is taken for the result's own, so it must hold the same numbers."""
-    if not np.array_equal(column.to_numpy(), np.frombuffer(points.ids(), np.uint64)):
+    if not np.array_equal(column.to_numpy(), np.frombuffer(points.ids(), np.uint64).astype(points.id_type)):
         raise InputError(
             "cannot keep column 'id', since a result has its own; rename it, or give its integers as `ids`"
         )
@@ -218,9 +218,6 @@ def _typed_ids(ids, rows: int) -> tuple[np.ndarray, str]:
     if ids.dtype.kind not in "iu" or ids.shape != (rows,):
         raise InputError(f"the ids are {ids.dtype} of shape {ids.shape}; give {rows} integers, as uint64")
     _refuse_masked(given, "id")
-    if ids.min() < 0:
-        row = int(np.argmax(ids < 0))
-        raise InputError(f"row {row} has the negative id {ids[row]}; ids must be from 0 to 2^64 - 1")
     return np.require(ids, np.uint64, ["C", "ALIGNED"]), ids.dtype.name
 
 

@@ -285,6 +285,8 @@ def _chosen(schema: pa.Schema, names: dict[str, str], owner: str) -> pa.Schema:
 
 
 def _piece(ids, columns: list, schema: pa.Schema) -> pa.Table:
+    if isinstance(ids, pa.Array):
+        ids = ids.cast(pa.uint64(), safe=False)
     return pa.table([ids, *columns], ["id", *schema.names]).cast(
         schema.insert(0, pa.field("id", pa.uint64()))
     )

@@ -31,13 +31,12 @@ from kestrel.io.source import Reading
 _FAULTS = (
     "",
     "its id is null",
-    "its id is negative",
     "its vector is missing, or holds a value that is null or not finite",
     "its vector is zero",
     "its vector has another dimension than most",
     "an earlier row has its id",
 )
-_GOOD, _NULL_ID, _NEGATIVE_ID, _NOT_FINITE, _ZERO, _OTHER_DIM, _REPEATED = range(len(_FAULTS))
+_GOOD, _NULL_ID, _NOT_FINITE, _ZERO, _OTHER_DIM, _REPEATED = range(len(_FAULTS))
 
 
 class _File:
@@ -111,7 +110,6 @@ def _judge(batch: pa.RecordBatch, metric: str) -> tuple[np.ndarray, np.ndarray]:
         is_unfit | (dims == 0), _NOT_FINITE, np.where(has_length | (metric != "cosine"), _GOOD, _ZERO)
     )
     if pa.types.is_integer(ids.type):
-        faults[ids.fill_null(0).to_numpy() < 0] = _NEGATIVE_ID
         faults[np.asarray(ids.is_null())] = _NULL_ID
     return faults, dims
 

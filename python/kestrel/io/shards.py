@@ -18,7 +18,7 @@ from numpy.lib import format as npy
 from kestrel import _native
 from kestrel.core.options import JobOptions
 from kestrel.core.parallel import in_parallel
-from kestrel.core.result_format import joint_id_type
+from kestrel.core.result_format import common_id_type, is_signed, joint_id_type, require_no_huge_ids
 from kestrel.errors import InputError
 from kestrel.io import file_order, inputs
 from kestrel.io.kept import KeptColumns, is_key, refuse_repeated_keys
@@ -89,6 +89,7 @@ class _Ids(NamedTuple):
     has_key: bool = False
     #: Whether the file spells their column otherwise than it was asked for.
     is_respelt: bool = False
+    has_negative: bool = False
 
     @staticmethod
     def of(rows: pinning.ParquetRows, columns: Sequence[str], url: str) -> _Ids:
@@ -104,7 +105,8 @@ class _Ids(NamedTuple):
                 f"{url}: column {column!r} is {kind}; cast it to an integer or a string, "
                 "or number the rows with --id-column none"
             )
-        return _Ids(str(kind), is_numbered=False, is_respelt=column != columns[0])
+        has_negative = is_signed(str(kind)) and rows.has_top_bit(column, is_signed=True)
+        return _Ids(str(kind), is_numbered=False, is_respelt=column != columns[0], has_negative=has_negative)
 
 
 class _Slice(NamedTuple):
@@ -166,7 +168,11 @@ class PinnedInput:
                     pinning.ParquetRows(file).has_index_of_ids(reading.id_column, first_id)
         self._options = {"round_float64": reading.round_float64, "metric": reading.metric}
         self.rows: int = self._file_edges[-1]
-        self.id_type: str = _native.common_id_type([(each or _Ids()).type for each in ids])
+        self.has_negative_ids = any(each and each.has_negative for each in ids)
+        self.id_type = common_id_type([(each or _Ids()).type for each in ids], self.has_negative_ids)
+        self._with_uint64 = [file for file, _, each in with_rows if each and each[:2] == ("uint64", False)]
+        if self.has_negative_ids:
+            require_no_huge_ids(self.has_huge_ids())
         # Reading one row finds a wrong type or dimension before any worker is asked for.
         first = _Slice(self.files[0], 0, 1, 0)
         matrix, ids = self._read(first)
@@ -174,6 +180,14 @@ class PinnedInput:
             sample = inputs.from_memory(matrix, ids, **self._options)
         self.dim, self.metric = sample.dim, sample.metric
         self._shard_rows_max, self._shard_edges = sample.shard_rows, [0, self.rows]
+
+    def has_huge_ids(self) -> bool:
+        """Whether any id is 2^63 or more. This may read them all."""
+
+        def look(file: PinnedFile) -> bool:
+            return pinning.ParquetRows(file).has_top_bit(self._columns[0], is_signed=False)
+
+        return any(in_parallel(look, self._with_uint64, REQUESTS_AT_ONCE))
 
     def fingerprint(self) -> str:
         """Equal for two inputs only if they are the same rows of the same versions of the same files, read alike."""
@@ -251,8 +265,12 @@ class PinnedInput:
             points = pa.Table.from_batches(_as_points(batch, self.is_numbered) for batch in batches)
             ids = ids if self.is_numbered else None
         with _naming([piece]):
-            matrix, (ids, _) = inputs.to_arrays(points, ids, may_round=self._options["round_float64"])
-        return matrix, ids
+            matrix, (ids, id_type) = inputs.to_arrays(points, ids, may_round=self._options["round_float64"])
+        if is_signed(id_type) and not self.has_negative_ids and ids.max() >= 2**63:
+            raise InputError(
+                f"{piece} has a negative id, though its statistics say not; write the file again"
+            )
+        return matrix, ids.view(np.int64) if self.has_negative_ids else ids
 
 
 def _as_points(batch: pa.RecordBatch, is_numbered: bool) -> pa.RecordBatch:
@@ -289,7 +307,8 @@ class JobInput:
         first_shard = sum(each is self.points for each, _ in self._shards)
         queries = self.queries and {"rows": self.queries.rows, "first_shard": first_shard}
         sizes = {"dim": self.points.dim, "points": self.points.rows, "shards": len(self._shards)}
-        return sizes | {"metric": self.points.metric, "queries": queries}
+        signs = {"has_negative_ids": True} if any(each.has_negative_ids for each in self.inputs) else {}
+        return sizes | signs | {"metric": self.points.metric, "queries": queries}
 
     def load(self, shard: int) -> _native.Blob:
         """See `PinnedInput.load`."""

@@ -14,6 +14,7 @@ from concurrent import futures
 
 from kestrel import _native
 from kestrel.core.options import JobOptions
+from kestrel.core.result_format import id_of, with_id_type
 from kestrel.errors import ConflictError, InputError, JobFailedError
 from kestrel.io.kept import KeptColumns, types_of
 from kestrel.io.lake import aws, store
@@ -132,7 +133,7 @@ def run_job(
         """The report of an earlier release, if this job has the same answer. Its key cannot show that."""
         observe({"note": "an earlier release has left a result, which is compared with a new search"})
         try:
-            found = search(lambda: False, uploads=False)[0] | identity
+            found = with_id_type(search(lambda: False, uploads=False)[0], source.id_type) | identity
         finally:
             output.abandon()
         if any(found.get(name) != earlier.report.get(name) for name in _ANSWER_FIELDS):
@@ -175,7 +176,11 @@ def run_job(
         "result_bytes": sum(sizes.values()),
         "checksums": {name: file.checksum for name, file in sorted(stored.items())},
     } | ({"kept": types_of(kept.schema)} if kept else {})
-    return of_this_input(output.commit(report | details | {"seconds": time.monotonic() - started}, sizes))
+    return of_this_input(
+        output.commit(
+            with_id_type(report, source.id_type) | details | {"seconds": time.monotonic() - started}, sizes
+        )
+    )
 
 
 def _digest(value: list) -> str:
@@ -384,7 +389,7 @@ class _Run:
             case {"failure": {"task": {"RepeatedId": {"id": repeated, "shards": shards}}}}:
                 where = ", and in ".join(dict.fromkeys(map(self.source.describe, shards)))
                 raise InputError(
-                    f"id {repeated} appears twice, in {where}; give each point its own id, "
+                    f"id {id_of(repeated, self.source.id_type)} appears twice, in {where}; give each point its own id, "
                     "or number the rows with --id-column none"
                 )
             case {"failure": {"task": {"BadInput": reason}}}:

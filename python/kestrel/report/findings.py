@@ -14,6 +14,7 @@ from kestrel.report import neighbourhood
 from kestrel.report.markup import Markup, Scale, box, chart, round_colour, rule, section, table, tag, text
 from kestrel.results.conditions import conditions
 from kestrel.results.groups import counts_by, has_members
+from kestrel.results.id_arrays import as_bits
 from kestrel.results.ranking import columns_of, rows_of, unused_name
 from kestrel.results.reader import RowReader, kept_names
 
@@ -83,11 +84,11 @@ def _short(value: float) -> str:
 def lists(result: RowReader, found: pa.Table, ranking: dict) -> list[Markup | None]:
     """The sections about groups and about the outliers `found`, which `ranking` chose."""
     near = sorted({other for others in found["neighbors"].to_pylist() for other in others[:NEIGHBOURS_SHOWN]})
-    rows = {row["id"]: row for row in rows_of(result, np.array(near, np.uint64)).to_pylist()}
+    rows = {row["id"]: row for row in rows_of(result, as_bits(near)).to_pylist()}
     names, kept = kept_names(result.report), defaultdict(list)
     if names:
         ids = [*near, *(group["id"] for group in result.report["duplicate_groups"])]
-        columns = columns_of(result, np.array(ids, np.uint64))
+        columns = columns_of(result, as_bits(ids))
         kept |= zip(columns["id"].to_pylist(), _cells(columns, names), strict=True)
     whose = _commonest(result, ranking["by"]) if ranking["by"] and has_members(result) else {}
     return [_groups(result.report, names, kept, whose), _top(found, ranking, names, kept, rows)]

@@ -101,9 +101,9 @@ class Filter:
         return piece
 
     def among(self, types: Mapping[str, str]) -> Among | None:
-        """A test that every passing row passes, and that a node can apply to kept columns of these types."""
+        """A test that every passing row passes, and that a node can apply to columns of these types."""
         for name, operator, values in self.conditions:
-            written = "uint64" if name == "id" else types[name]
+            written = types[name]
             kind = pa.uuid() if written == str(pa.uuid()) else parse_type(written)
             if operator != "=" or kind is None or not (pa.types.is_integer(kind) or kind in _HASHED):
                 continue

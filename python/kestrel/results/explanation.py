@@ -7,14 +7,13 @@ import pyarrow as pa
 import pyarrow.compute as pc
 
 from kestrel.core.parallel import in_parallel
+from kestrel.core.result_format import wide_id_type
 from kestrel.errors import InputError, NotFoundError
 from kestrel.results import ranking
 from kestrel.results.conditions import Where, conditions
 from kestrel.results.reader import RowReader, kept_names, row_schema
 
-_MEASURES = pa.schema(
-    {"id": pa.uint64(), "score": pa.float32(), "reason": pa.string(), "k_distance": pa.float32()}
-)
+_MEASURES = pa.schema({"score": pa.float32(), "reason": pa.string(), "k_distance": pa.float32()})
 
 
 def explain(result: RowReader, where: Where, top: int, batch: str | Sequence[str] | None) -> pa.Table:
@@ -26,7 +25,7 @@ def explain(result: RowReader, where: Where, top: int, batch: str | Sequence[str
         within = "" if batch is None else " in those batches"
         raise NotFoundError(f"{result.name} has no point with {' and '.join(map(str, tests))}{within}")
     points = worst.select(["id", "neighbors", "distances"]).to_pylist()
-    ids = np.array([[point["id"], *point["neighbors"]] for point in points], np.uint64)
+    ids = np.array([[point["id"], *point["neighbors"]] for point in points], wide_id_type(result.report))
     distances = np.array([[0, *point["distances"]] for point in points], np.float32)
     wanted, places = np.unique(ids.ravel(), return_inverse=True)
 
@@ -51,8 +50,9 @@ def measures_of(result: RowReader, ids: np.ndarray) -> pa.Table:
         rows, (_, scores, is_local) = result.rows_at(*found), result.scores_at(*found)
         distances = pc.list_flatten(rows["distances"]).to_numpy()
         k_distances = distances.reshape(len(rows), len(distances) // len(rows)).max(axis=1, initial=0)
-        columns = rows["id"].cast(pa.uint64()), scores, ranking.reasons(is_local), k_distances
-        return pa.table(columns, schema=_MEASURES)
+        columns = rows["id"].cast(schema[0].type), scores, ranking.reasons(is_local), k_distances
+        return pa.table(columns, schema=schema)
 
-    tables = in_parallel(read, result.find(ids), result.parts_at_once)
-    return pa.concat_tables([_MEASURES.empty_table(), *tables]).sort_by("id")
+    schema = _MEASURES.insert(0, pa.field("id", wide_id_type(result.report)))
+    tables = in_parallel(read, result.find(ids.astype(np.uint64)), result.parts_at_once)
+    return pa.concat_tables([schema.empty_table(), *tables]).sort_by("id")

@@ -9,7 +9,7 @@ import numpy as np
 import pyarrow as pa
 
 from kestrel.core.parallel import in_parallel
-from kestrel.core.result_format import REPORT_NAME, require_k_nearest
+from kestrel.core.result_format import REPORT_NAME, bits_of, id_type_of, require_k_nearest
 from kestrel.errors import InputError, NotFoundError, WrongResultError
 from kestrel.io.lake import integrity, manifest, store
 from kestrel.results.conditions import Where
@@ -155,7 +155,8 @@ class FolderResult(Questions, RowReader):
     def neighbors(self, point: int):
         """Looks up one id, and returns its `NeighborList`. Of other rows it reads only the ids."""
         point = operator.index(point)
-        ids = np.array([point] if 0 <= point < 2**64 else [], np.uint64)
+        bits = bits_of(point, id_type_of(self.report))
+        ids = np.array([] if bits is None else [bits], np.uint64)
         for part, positions in self.find(ids):
             (row,) = self.rows_at(part, positions).to_pylist()
             score = self.scores_in(part)[0][positions[0]].as_py() if self.report["scores"] else None

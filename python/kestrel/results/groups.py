@@ -49,8 +49,8 @@ def groups(result: RowReader, members: int | None, by: str | None) -> pa.Table:
     ids, group_of = members_of(result, [number])
     rows = pa.table({"id": ids.ids})
     if names:
-        rows = pa.concat_tables(piece for piece, _ in _kept_of(result, ids, group_of, names)).sort_by("id")
-    rows = rows.set_column(0, "id", rows["id"].cast(id_type))
+        rows = pa.concat_tables(piece for piece, _ in _kept_of(result, ids, group_of, names))
+    rows = rows.set_column(0, "id", rows["id"].cast(id_type, safe=False)).sort_by("id")
     return rows.add_column(0, group, pa.array(np.full(len(rows), number, np.int32))).replace_schema_metadata()
 
 

@@ -11,12 +11,13 @@ import pyarrow.parquet as pq
 
 from kestrel import _native
 from kestrel.core.parallel import in_parallel
-from kestrel.core.result_format import id_type_of
+from kestrel.core.result_format import id_type_of, wide_id_type
 from kestrel.errors import InputError
 from kestrel.io import inputs
 from kestrel.io.kept import joinable
 from kestrel.results import ranking
 from kestrel.results.explanation import measures_of
+from kestrel.results.id_arrays import type_holding
 from kestrel.results.nearest import Nearest
 from kestrel.results.reader import RowReader
 
@@ -63,7 +64,11 @@ def score(result: RowReader, new: Any, points: Any, keep: Any, reading: dict[str
         ids = np.frombuffer(queries.ids(), np.uint64)
         vectors = _matrix(pa.concat_tables(_shards(queries)).sort_by("id"))[np.argsort(np.argsort(ids))]
         kept = source.kept and pa.concat_tables(map(joinable, source.kept.pieces())).drop_columns("id")
-        found = result.nearest(vectors, k) if shards is None else _nearest(shards, vectors, k)
+        found = (
+            result.nearest(vectors, k)
+            if shards is None
+            else _nearest(shards, vectors, k, wide_id_type(report))
+        )
 
     neighbors, squared = found.ids, found.squared
     wanted, places = np.unique(neighbors.ravel(), return_inverse=True)
@@ -80,7 +85,7 @@ def score(result: RowReader, new: Any, points: Any, keep: Any, reading: dict[str
         scores, is_local = _combined(finite, theirs, scale, report["points"], 2 if metric == "cosine" else 1)
 
     id_type, offsets = (
-        _native.common_id_type([id_type_of(report), queries.id_type]),
+        type_holding(neighbors.astype(id_type_of(report)), ids.astype(queries.id_type)),
         np.arange(len(ids) + 1) * k,
     )
     columns = {"id": ids.astype(id_type), "score": scores} | (
@@ -107,11 +112,11 @@ def _matrix(shard: pa.Table) -> np.ndarray:
     return pc.list_flatten(shard["vector"]).to_numpy().reshape(len(shard), -1)
 
 
-def _nearest(shards: Iterable[pa.Table], queries: np.ndarray, k: int) -> Nearest:
+def _nearest(shards: Iterable[pa.Table], queries: np.ndarray, k: int, id_type: str) -> Nearest:
     """Each query's first `k` points in all the shards."""
 
     def search(shard: pa.Table) -> tuple[np.ndarray, np.ndarray]:
-        ids, vectors = shard["id"].to_numpy(), _matrix(shard)
+        ids, vectors = shard["id"].to_numpy().view(id_type), _matrix(shard)
         found = _search(ids, vectors, queries, min(k, len(ids)))
         # The engine gives roots, which may be equal where the squares are not.
         squared = np.zeros(found.shape)
@@ -119,7 +124,7 @@ def _nearest(shards: Iterable[pa.Table], queries: np.ndarray, k: int) -> Nearest
             squared += np.square(vectors[found, axis].astype(np.float64) - queries[:, axis, None])
         return ids[found], squared
 
-    best = Nearest(len(queries), k)
+    best = Nearest(len(queries), k, id_type)
     for ids, squared in in_parallel(search, filter(len, shards), _THREADS):
         best.add(np.arange(len(queries)).repeat(ids.shape[1]), ids.ravel(), squared.ravel())
     return best

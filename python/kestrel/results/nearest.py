@@ -6,8 +6,8 @@ import numpy as np
 class Nearest:
     """Each query's first `k` points by (squared distance, id), among those added so far."""
 
-    def __init__(self, count: int, k: int) -> None:
-        self.ids, self.squared = np.zeros((count, k), np.uint64), np.full((count, k), np.inf)
+    def __init__(self, count: int, k: int, id_type: str) -> None:
+        self.ids, self.squared = np.zeros((count, k), id_type), np.full((count, k), np.inf)
         #: The squared distance beyond which each query wants no point. It is replaced whole, so any thread may read it.
         self.limits = self.squared[:, -1].copy()
 
@@ -16,7 +16,7 @@ class Nearest:
         is_near, k = squared <= self.limits[queries], self.ids.shape[1]
         changed = np.unique(queries[is_near])
         queries = np.concatenate([changed.repeat(k), queries[is_near]])
-        ids = np.concatenate([self.ids[changed].ravel(), ids[is_near]])
+        ids = np.concatenate([self.ids[changed].ravel(), ids[is_near].astype(self.ids.dtype)])
         squared = np.concatenate([self.squared[changed].ravel(), squared[is_near]])
         order = np.lexsort((ids, squared, queries))
         firsts = order[np.searchsorted(queries[order], changed)[:, None] + np.arange(k)]

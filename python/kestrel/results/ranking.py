@@ -10,6 +10,7 @@ import pyarrow.compute as pc
 
 from kestrel.core.options import whole_number
 from kestrel.core.parallel import in_parallel
+from kestrel.core.result_format import wide_id_type
 from kestrel.errors import InputError, NotFoundError
 from kestrel.results.conditions import Condition, Filter, Where, comparable, conditions
 from kestrel.results.id_set import IdSet
@@ -153,12 +154,12 @@ def _select(result: Rankable, tests: Filter, batches: Sequence[str]) -> tuple[Id
     """The ids that pass the filter, unless they are too many; and their count."""
 
     def passing(piece: pa.Table) -> np.ndarray:
-        return tests.passing(piece)["id"].to_numpy().astype(np.uint64)
+        return tests.passing(with_typed_ids(result, piece))["id"].to_numpy().astype(np.uint64)
 
     parts, count = [], 0
     names, among = (
         [name for name in tests.columns if name != "id"],
-        tests.among(result.report.get("kept") or {}),
+        tests.among({"id": wide_id_type(result.report)} | (result.report.get("kept") or {})),
     )
     for ids in in_parallel(passing, result.kept(names, batches, among), 4):
         count += len(ids)
@@ -174,7 +175,7 @@ def _leaders(result: Rankable, count: int, selected: IdSet | None) -> pa.Table:
 
     def named(contender: tuple) -> pa.Table:
         part, positions, scores, is_local = contender
-        ids = result.ids_at(part, positions).astype(np.uint64)
+        ids = result.ids_at(part, positions).astype(wide_id_type(result.report))
         table = pa.table({"id": ids, "score": scores, "is_local": is_local, "position": positions})
         if selected is not None:
             table = table.take(selected.find(ids)[0])
@@ -236,17 +237,21 @@ def _best(rows: pa.Table, count: int) -> pa.Table:
     return rows.take(np.lexsort((rows["id"].to_numpy(), -rows["score"].to_numpy()))[:count])
 
 
+def with_typed_ids(result: Rankable, piece: pa.Table) -> pa.Table:
+    """The piece with its first column, `id`, in 64 bits of the result's sign. A cluster stores every id as uint64."""
+    return piece.set_column(0, "id", piece["id"].cast(wide_id_type(result.report), safe=False))
+
+
 def columns_of(
     result: Rankable, ids: np.ndarray, tests: Filter | None = None, batches: Sequence[str] = ()
 ) -> pa.Table:
-    """`id` as uint64 and the kept columns, in no order, for those of `ids` that pass the filter."""
+    """`id` and the kept columns, in no order, for those of `ids` that pass the filter."""
 
     def among(piece: pa.Table) -> pa.Table:
-        piece = piece.take(wanted.find(piece["id"].to_numpy())[0])
-        piece = tests.passing(piece) if tests else piece
-        return piece.set_column(0, "id", piece["id"].cast(pa.uint64()))
+        piece = with_typed_ids(result, piece.take(wanted.find(piece["id"].to_numpy())[0]))
+        return tests.passing(piece) if tests else piece
 
-    wanted = IdSet(ids.copy())
+    wanted = IdSet(ids.astype(np.uint64))
     pieces = result.kept(kept_names(result.report), batches, Among("id", wanted.ids))
     return pa.concat_tables(in_parallel(among, pieces, 4))
 

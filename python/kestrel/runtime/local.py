@@ -10,7 +10,7 @@ from kestrel import _native
 from kestrel.core import units
 from kestrel.core.options import JobOptions, whole_number
 from kestrel.core.parallel import in_parallel
-from kestrel.core.result_format import ENGINE_ID_TYPE, REPORT_NAME, joint_id_type
+from kestrel.core.result_format import ENGINE_ID_TYPE, REPORT_NAME, joint_id_type, with_id_type
 from kestrel.core.system import usable_memory
 from kestrel.errors import InputError
 
@@ -76,7 +76,7 @@ def run_job(
     }
     tell = lambda event: observe(json.loads(event))
     report = _native.run_local(points, json.dumps(settings), folder, tell, queries, arrays)
-    report = json.loads(report) | {"id_type": id_type}
+    report = with_id_type(json.loads(report), id_type)
     if (points, queries) != given:
         report["precision"] = "float64"
     if arrays is None and id_type != ENGINE_ID_TYPE:

@@ -17,7 +17,10 @@ def neighbors(
     k, vectors = min(k, len(ids) - is_self_join), prepare(vectors)
     queries = vectors if is_self_join else prepare(queries)
     columns = np.ascontiguousarray(vectors.T, np.float64)
-    found, distances = np.empty((len(rows), k), np.uint64), np.empty((len(rows), k), np.float32)
+    found, distances = (
+        np.empty((len(rows), k), np.int64 if ids.min() < 0 else np.uint64),
+        np.empty((len(rows), k), np.float32),
+    )
     for place, row in enumerate(rows):
         squared = np.zeros(len(ids))
         # In index order, and NumPy never fuses the multiply with the add.

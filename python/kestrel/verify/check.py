@@ -15,6 +15,7 @@ from kestrel.verify import nearest, scans
 from kestrel.verify.progress import TITLES, Show, show_nothing
 from kestrel.verify.scans import Census, Claims, Draw, Piece, Rows, Summary
 from kestrel.verify.shuffle import check_distinct
+from kestrel.verify.signs import flipped
 
 #: Up to this many ids are compared one by one. Beyond, a random slice is, and salted sums cover all.
 LISTED_IDS_MAX = 2_000_000
@@ -102,7 +103,9 @@ def check(
     claims = dataclasses.replace(claims, k=k)
     # Draws enough beyond `sample` that falling short of it is all but impossible.
     share = (sample + 8 * sample**0.5 + 30) / points
-    draw = Draw(secrets.randbits(128), share, LISTED_IDS_MAX / points, max(1, sample // 10), top)
+    draw = Draw(
+        secrets.randbits(128), share, LISTED_IDS_MAX / points, max(1, sample // 10), top, claims.is_signed
+    )
 
     summary = Summary.join(list(spread(scans.summarize_result, results, claims, draw)), draw)
     drawn = summary.drawn.take(np.argsort(draw.hashes(summary.drawn.ids))[:sample])
@@ -116,10 +119,11 @@ def check(
     check_distinct(np.sort(np.concatenate(ids)))
     if k:
         vectors = np.concatenate(vectors)[np.argsort(np.concatenate(ids))]
-        limits = claimed.neighbors.max(axis=1), claimed.distances[:, -1]
-        asked = nearest.Queries(claimed.ids, vectors, *limits, claims.metric, not queries)
+        own, listed = (flipped(each, claims.is_signed) for each in (claimed.ids, claimed.neighbors))
+        limits = listed.max(axis=1), claimed.distances[:, -1]
+        asked = nearest.Queries(own, vectors, *limits, claims.metric, not queries, claims.is_signed)
         true = nearest.nearest(list(spread(scans.search_input, searched, asked, k)), k)
-        _check_lists(claimed, true, claims.metric)
+        _check_lists(claimed, true._replace(neighbor=flipped(true.neighbor, claims.is_signed)), claims.metric)
     # This comes last, because it cannot say which row is wrong.
     if claims.digest and (digest := "{:016x}{:016x}".format(*summary.digest.tolist())) != claims.digest:
         raise WrongResultError(f"the rows have the digest {digest}, but the report says {claims.digest}")

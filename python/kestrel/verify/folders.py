@@ -16,6 +16,7 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 
 from kestrel.core.options import SCORINGS
+from kestrel.core.parallel import in_parallel
 from kestrel.errors import InputError, NotFoundError, WrongResultError
 from kestrel.io import conversion, file_order, kept_files, keys
 from kestrel.io.columns import OPTIONAL_IDS, find, in_order_of
@@ -29,8 +30,9 @@ from kestrel.verify.kept import check_kept
 from kestrel.verify.links import check_links, check_neighbors_exist
 from kestrel.verify.pairs import check_pairs, check_report
 from kestrel.verify.progress import Show, show_nothing
-from kestrel.verify.scans import RESULT_COLUMNS, SCORE_COLUMNS, Claims, Piece, item_type, vectors_of
+from kestrel.verify.scans import RESULT_COLUMNS, SCORE_COLUMNS, THREADS, Claims, Piece, item_type, vectors_of
 from kestrel.verify.shuffle import LocalScratch
+from kestrel.verify.signs import as_bits, naming_ids
 
 _PARQUET_SUFFIXES = set(SUFFIXES) - set(MATRIX_SUFFIXES)
 _REPORT_NAME = "_report.json"
@@ -65,6 +67,8 @@ class _RowGroups:
     first_id: int | None = None
     #: Where rows are numbered, the column that holds their key, if any does.
     key: str | None = None
+    #: Whether to give signed ids, and lists of them, as their bits.
+    has_bits: bool = False
 
     def batches(self) -> Iterator[pa.RecordBatch]:
         with _open(self.path) as file:
@@ -77,6 +81,9 @@ class _RowGroups:
                     batch = batch.select(self.columns)
                     if pa.types.is_duration(batch[0].type):
                         batch = batch.set_column(0, self.columns[0], batch[0].cast(pa.int64()))
+                    if self.has_bits:
+                        for at in range(2 if list(self.columns[:3]) == RESULT_COLUMNS else 1):
+                            batch = batch.set_column(at, self.columns[at], as_bits(batch[at]))
                     yield batch
                 else:
                     yield batch.select(self.columns).add_column(
@@ -230,14 +237,22 @@ def check_folder(
     _check_id_types(points + asked, results, bool(report))
     for pieces in (points, asked):
         _refuse_repeated_keys(pieces)
+    claims = dataclasses.replace(claims, is_signed=_has_negative_ids(points + asked))
+    if claims.is_signed:
+        _check_signs(points + asked, results)
+        points, asked, results = (
+            [dataclasses.replace(piece, has_bits=True) if piece.id_type else piece for piece in pieces]
+            for pieces in (points, asked, results)
+        )
     rows, spread = asked or points, partial(spread_on_threads, show=show)
 
+    @naming_ids(claims.is_signed)
     def check_lists(is_rounded: bool) -> Verdict:
         searched, asking = (
             [_Prepared(piece, claims.metric, is_rounded) for piece in pieces] for pieces in (points, asked)
         )
         if has_radius:
-            return check_pairs(searched, results, report, effort.sample, spread, asking)
+            return check_pairs(searched, results, report, effort.sample, spread, asking, claims.is_signed)
         return check(searched, results, claims, effort, spread, asking)
 
     try:
@@ -252,12 +267,14 @@ def check_folder(
             raise WrongResultError(f"{fault}{also}") from None
     if names := _kept_sources(rows, columns[0], _other_columns(out), report):
         sides = (rows, list(names.values())), (results, list(names))
-        check_kept(*([_KeptValues(piece, own) for piece in pieces] for pieces, own in sides), list(names))
+        with naming_ids(claims.is_signed):
+            check_kept(*([_KeptValues(piece, own) for piece in pieces] for pieces, own in sides), list(names))
     needs_links = not (effort.quick or has_radius)
     if needs_links and asked:
-        check_neighbors_exist(results, points, verdict.k)
+        with naming_ids(claims.is_signed):
+            check_neighbors_exist(results, points, verdict.k)
     elif needs_links:
-        with tempfile.TemporaryDirectory(prefix="kestrel-") as folder:
+        with naming_ids(claims.is_signed), tempfile.TemporaryDirectory(prefix="kestrel-") as folder:
             check_links(results, verdict.k, verdict.scoring, claims.metric, spread, LocalScratch(folder))
     return dataclasses.replace(verdict, kept=tuple(names))
 
@@ -381,6 +398,30 @@ def _check_id_types(points: list[Piece], results: list[Piece], has_report: bool)
     listed = {item_type(_schema(path).field("neighbors").type) for path in paths}
     if others := listed - given - {pa.null()}:
         raise WrongResultError(f"the ids are {given.pop()} in the input, but {others.pop()} in the lists")
+
+
+def _has_top_bit(piece: _RowGroups, column: int, is_signed: bool) -> bool:
+    """Whether a column of ids, or of lists of them, has a negative one; or without `is_signed`, one of 2^63 or more."""
+    name = piece.columns[column]
+    kind = item_type(_schema(piece.path).field(name).type) if column else piece.id_type
+    if not (pa.types.is_signed_integer(kind) if is_signed else kind == pa.uint64()):
+        return False
+    runs = (batch[0] for batch in dataclasses.replace(piece, columns=[name]).batches())
+    bits = ((run.flatten() if column else run).cast(pa.int64(), safe=False) for run in runs)
+    return any(run.drop_null().to_numpy().min(initial=0) < 0 for run in bits)
+
+
+def _has_negative_ids(pieces: list[Piece]) -> bool:
+    tables = [piece for piece in pieces if piece.rows and piece.id_type]
+    return any(in_parallel(lambda piece: _has_top_bit(piece, 0, is_signed=True), tables, THREADS))
+
+
+def _check_signs(inputs: list[Piece], results: list[Piece]) -> None:
+    """Beside negative ids, one of 2^63 or more would pass for the negative one that has its bits."""
+    places = [(piece, 0) for piece in inputs + results] + [(piece, 1) for piece in results]
+    for piece, column in places:
+        if piece.rows and piece.id_type and _has_top_bit(piece, column, is_signed=False):
+            raise WrongResultError(f"the input has negative ids, but {piece.path} has some of 2^63 or more")
 
 
 def _pieces(

@@ -5,6 +5,8 @@ from typing import NamedTuple
 
 import numpy as np
 
+from kestrel.verify.signs import flipped
+
 # Near the size of a cache, yet long enough to work on that threads seldom wait for the GIL.
 _TILE_PAIRS = 1 << 19
 # Bounds the coordinates that are gathered for exact distances.
@@ -25,6 +27,8 @@ class Queries(NamedTuple):
     metric: str = "euclidean"
     #: False for queries from another input, whose ids mean nothing among the points.
     are_points: bool = True
+    #: If so, the ids here and in the pairs that are found are `flipped`.
+    is_signed: bool = False
 
 
 class Pairs(NamedTuple):
@@ -71,7 +75,7 @@ def scan(queries: Queries, ids: np.ndarray, vectors: np.ndarray, k: int) -> Pair
     # Between float64 points, a distance of zero may stand for any that is too small for float32.
     is_tied = (queries.last_distance == 0) & (np.result_type(queries.vectors, vectors) != np.float64)
     id_limit = np.where(is_tied, queries.highest_neighbor, np.iinfo(np.uint64).max)
-    best = nearest([], k)
+    best, ids = nearest([], k), flipped(ids, queries.is_signed)
     for query, point in _within_claims(queries, vectors):
         wanted = ids[point] <= id_limit[query]
         if queries.are_points:

@@ -16,6 +16,7 @@ from kestrel.verify.check import Spread, Verdict
 from kestrel.verify.progress import titled
 from kestrel.verify.scans import Piece, check_types, mix, vectors_of
 from kestrel.verify.shuffle import check_distinct
+from kestrel.verify.signs import flipped
 
 #: Brute force holds about this many products, or coordinates of candidates, on each thread.
 _VALUES_AT_ONCE = 1 << 23
@@ -59,10 +60,16 @@ class _BruteForce:
     """The true lists of a sample of the rows."""
 
     def __init__(
-        self, points: _Points, sample: _Points, radius: float, metric: str, is_self_join: bool
+        self,
+        points: _Points,
+        sample: _Points,
+        radius: float,
+        metric: str,
+        is_self_join: bool,
+        is_signed: bool,
     ) -> None:
         self.points, self.sample, self.radius = points, sample, radius
-        self.metric, self.is_self_join = metric, is_self_join
+        self.metric, self.is_self_join, self._is_signed = metric, is_self_join, is_signed
         with np.errstate(over="ignore"):
             #: Rounding keeps order, so no stored distance is greater.
             self.stored_radius = np.float32(radius)
@@ -87,7 +94,7 @@ class _BruteForce:
         squared = np.concatenate([nearest.squared_distances(vectors[part], query) for part in parts])
         is_within = (squared / 2 if self.metric == "cosine" else np.sqrt(squared)) <= self.radius
         near, squared = near[is_within], squared[is_within]
-        order = np.lexsort((ids[near], squared))
+        order = np.lexsort((flipped(ids[near], self._is_signed), squared))
         return ids[near[order]], nearest.reported(squared[order], self.metric)
 
 
@@ -98,6 +105,7 @@ def check_pairs(
     sample_rows: int,
     spread: Spread,
     queries: Sequence[Piece],
+    is_signed: bool,
 ) -> PairsVerdict:
     """Raises `WrongResultError` unless every id has one well-formed row, and a random sample of them equals brute force.
 
@@ -113,7 +121,7 @@ def check_pairs(
         raise WrongResultError(f"the points and the queries have {min(dims)} and {max(dims)} dimensions")
     drawn = np.sort(np.random.default_rng().choice(count, min(sample_rows, count), replace=False))
     sample = _Points(asked.ids[drawn], asked.vectors[drawn])
-    truth = _BruteForce(points, sample, report["radius"], report["metric"], not queries)
+    truth = _BruteForce(points, sample, report["radius"], report["metric"], not queries, is_signed)
 
     found = spread(_check_piece, [piece for piece in results if piece.rows], truth, secrets.randbits(64))
     tallies = [tally for piece in found for tally in piece]

@@ -14,6 +14,7 @@ from kestrel.core.options import SCORINGS, has_first_scores
 from kestrel.errors import WrongResultError
 from kestrel.verify import nearest
 from kestrel.verify.progress import titled
+from kestrel.verify.signs import flipped
 
 RESULT_COLUMNS = ["id", "neighbors", "distances"]
 #: The default score as it was first defined, which the results of that time keep.
@@ -72,6 +73,8 @@ class Claims:
     metric: str = "euclidean"
     #: Whether the rows are those of queries from another input.
     has_queries: bool = False
+    #: Whether ids, which every piece then gives as uint64, are in the order of signed numbers.
+    is_signed: bool = False
 
     @staticmethod
     def of(report: dict) -> "Claims":
@@ -89,6 +92,7 @@ class Claims:
             scoring if is_checked else None,
             report.get("metric", "euclidean"),
             "queries" in report,
+            str(report.get("id_type")).startswith("int"),
         )
 
 
@@ -105,6 +109,8 @@ class Draw:
     farthest_count: int
     #: And how many of those with the highest scores.
     top_count: int
+    #: See `Claims`. Equal scores go by their ids.
+    is_signed: bool = False
 
     def hashes(self, ids: np.ndarray, lane: int = 0) -> np.ndarray:
         """Distinct ids never share a hash."""
@@ -151,15 +157,16 @@ class Leaders(NamedTuple):
     scores: np.ndarray
 
     @staticmethod
-    def among(parts: list["Leaders"], count: int) -> "Leaders":
-        """The first `count` in the order of `kestrel outliers`."""
+    def among(parts: list["Leaders"], draw: Draw) -> "Leaders":
+        """As many as `draw` asks for, in the order of `kestrel outliers`."""
+        count = draw.top_count
         ids, scores = (np.concatenate(column) for column in zip(*parts, strict=True))
         kept = (
             np.flatnonzero(scores >= np.partition(scores, -count)[-count])
             if 0 < count < len(ids)
             else np.arange(min(len(ids), count))
         )
-        kept = kept[np.lexsort((ids[kept], -scores[kept]))[:count]]
+        kept = kept[np.lexsort((flipped(ids[kept], draw.is_signed), -scores[kept]))[:count]]
         return Leaders(ids[kept], scores[kept])
 
 
@@ -182,7 +189,7 @@ class Summary(NamedTuple):
             np.sum(digests, axis=0, dtype=np.uint64),
             Rows.join(drawn),
             farthest(Rows.join(far), draw.farthest_count),
-            Leaders.among(leaders, draw.top_count),
+            Leaders.among(leaders, draw),
         )
 
 
@@ -257,7 +264,7 @@ def summarize_result(piece: Piece, claims: Claims, draw: Draw) -> Summary:
         drawn = rows.take(draw.below(draw.hashes(rows.ids), draw.sample_share))
         far, leaders = (
             farthest(rows, draw.farthest_count),
-            Leaders.among([Leaders(rows.ids, rows.scores)], draw.top_count),
+            Leaders.among([Leaders(rows.ids, rows.scores)], draw),
         )
         summaries.append(Summary(Census.of(rows.ids, draw), digest, drawn, far, leaders))
     return Summary.join(summaries, draw)

@@ -111,7 +111,7 @@ def test_a_few_bad_rows_are_set_aside_and_never_in_silence(rig, tmp_path):
     rows = rig.points(200).to_pylist()
     spoilt = {
         3: {"id": None},
-        4: {"id": -4},
+        4: {"vector": [np.inf] * 8},
         5: {"vector": None},
         6: {"vector": [np.nan] * 8},
         0: {"vector": [1.0]},

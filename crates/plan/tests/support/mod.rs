@@ -146,6 +146,7 @@ pub fn cluster_job(dim: usize, points: u64, shards: u32, workers: u32) -> JobSpe
         worker_disk_bytes: None,
         sample_rows_max: None,
         explain: false,
+        has_negative_ids: false,
         pace: None,
     }
 }

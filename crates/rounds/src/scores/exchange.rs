@@ -48,7 +48,9 @@ pub fn ask(context: Context) -> Result<TaskOutput> {
         };
         // A distance can be too large for a float32, but a ratio of infinities would be no score.
         k_distances.iter_mut().for_each(|distance| *distance = distance.min(f32::MAX));
-        Ok((group.file.ids(group.number).map_err(damaged)?, k_distances))
+        let mut ids = group.file.ids(group.number).map_err(damaged)?;
+        context.spec.id_flip().apply(&mut ids);
+        Ok((ids, k_distances))
     };
     let (ids, k_distances): (Vec<_>, Vec<_>) = groups.par_iter().map(read).collect::<Result<_>>()?;
     let (mut noted, mut anchors) = (read_state(context, OWNERS)?, read_state(context, SETTLED)?.anchors);
@@ -56,7 +58,7 @@ pub fn ask(context: Context) -> Result<TaskOutput> {
     anchors.sort_by_key(|anchor| anchor.0);
     let own = OwnKDistances { ids: ids.concat(), k_distances: k_distances.concat(), anchors };
 
-    let numbering = number_neighbours(&noted, &groups, &own.ids)?;
+    let numbering = number_neighbours(context, &noted, &groups, &own.ids)?;
     let (bits, wanted) = (fingerprint_bits(own.ids.len()), by_owner(&numbering));
     let requests = wanted.iter().map(|wanted| (wanted.owner, request(&wanted.hashes, bits)));
     FINGERPRINTS.write(context.files, requests)?;
@@ -66,10 +68,16 @@ pub fn ask(context: Context) -> Result<TaskOutput> {
     Ok(TaskOutput::default())
 }
 
-fn number_neighbours(noted: &Owners, groups: &[RowGroup], ids: &[u64]) -> Result<Numbering> {
+fn number_neighbours(
+    context: Context,
+    noted: &Owners,
+    groups: &[RowGroup],
+    ids: &[u64],
+) -> Result<Numbering> {
     let own = NumberTable::of(ids, 0);
     let look_up = |group: &RowGroup| {
         let mut dictionary = group.file.dictionary(group.number).map_err(damaged)?;
+        context.spec.id_flip().apply(&mut dictionary);
         let numbers = own.numbers(&dictionary);
         let mut found = numbers.iter();
         dictionary.retain(|_| found.next() == Some(&ABSENT));

@@ -87,7 +87,8 @@ pub fn rank(context: Context) -> Result<TaskOutput> {
     let parts = MEASURE_COUNTS.read(context.files, 0)?;
     let counts =
         [0, 1].map(|set| [0, 1, 2].map(|measure| sum(parts.iter().map(|(_, part)| &part[set][measure]))));
-    let (duplicate_groups, memberships) = largest_groups(context)?;
+    let (mut duplicate_groups, memberships) = largest_groups(context)?;
+    duplicate_groups.iter_mut().for_each(|group| group.id = context.spec.id_flip().of(group.id));
     let for_all =
         (0, Totals { counts, recorder: parts.first().map(|part| part.0), group_numbers: Vec::new() });
     let for_each = memberships

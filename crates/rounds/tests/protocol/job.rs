@@ -108,6 +108,7 @@ pub fn spec(k: usize, regions: Option<u32>) -> JobSpec {
         worker_disk_bytes: None,
         sample_rows_max: None,
         explain: false,
+        has_negative_ids: false,
         pace: None,
     }
 }

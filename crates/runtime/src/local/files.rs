@@ -174,7 +174,8 @@ impl Files for TaskFiles<'_, '_> {
 
 impl RowSink for TaskFiles<'_, '_> {
     fn put(&self, kind: Kind, ids: &[u64], slots: &[u32], dictionary: &[u64], distances: &[f32]) {
-        self.job.matrices.expect("only then is this a sink").put(ids, slots, dictionary, distances);
+        let matrices = self.job.matrices.expect("only then is this a sink");
+        matrices.put(ids, slots, dictionary, distances, self.job.spec.id_flip());
         self.written.add(self.output(kind).kind, 12 * slots.len() as u64);
     }
 }

@@ -2,6 +2,7 @@
 
 use std::sync::Mutex;
 
+use kestrel_search::IdFlip;
 use kestrel_task::{Result, TaskError};
 
 /// The rows behind one lock. Threads write rows in no order, so locks must be many to be seldom contended.
@@ -36,13 +37,21 @@ impl<'a> Matrices<'a> {
     }
 
     /// See [`kestrel_task::RowSink::put`].
-    pub(super) fn put(&self, ids: &[u64], slots: &[u32], dictionary: &[u64], distances: &[f32]) {
+    pub(super) fn put(
+        &self,
+        ids: &[u64],
+        slots: &[u32],
+        dictionary: &[u64],
+        distances: &[f32],
+        flip: IdFlip,
+    ) {
         let k = slots.len() / ids.len().max(1);
         if k == 0 {
             return;
         }
         for ((&id, slots), distances) in ids.iter().zip(slots.chunks_exact(k)).zip(distances.chunks_exact(k))
         {
+            let id = flip.of(id);
             let row = match &self.rows {
                 Some(rows) => rows[rows.partition_point(|entry| entry.0 < id)].1,
                 None => id as usize,
@@ -52,7 +61,7 @@ impl<'a> Matrices<'a> {
             stripe.0[end - k..end]
                 .iter_mut()
                 .zip(slots)
-                .for_each(|(out, &slot)| *out = dictionary[slot as usize]);
+                .for_each(|(out, &slot)| *out = flip.of(dictionary[slot as usize]));
             stripe.1[end - k..end].copy_from_slice(distances);
         }
     }

@@ -125,6 +125,7 @@ pub fn run(
         dim: input.dim(),
         points: input.rows(),
         metric: input.metric(),
+        has_negative_ids: [input].into_iter().chain(queries).any(Dataset::has_negative_ids),
         shards: 0,
         queries: queries.map(|queries| QuerySet { rows: queries.rows(), first_shard: 0 }),
         regions: options.regions,

@@ -5,7 +5,7 @@ use std::collections::HashMap;
 use arrow_array::RecordBatch;
 use arrow_array::cast::AsArray;
 use arrow_array::types::Float32Type;
-use kestrel_search::OnePass;
+use kestrel_search::{IdFlip, OnePass};
 use parquet::arrow::arrow_reader::ParquetRecordBatchReaderBuilder;
 use parquet::errors::ParquetError;
 use rustc_hash::FxHashSet;
@@ -35,6 +35,9 @@ pub struct Nearest {
     k: usize,
     /// The ids that do not count, by the folder of their shards.
     left_out: HashMap<String, Packed>,
+    /// Whether the ids tie as signed numbers.
+    #[serde(default)]
+    is_signed: bool,
 }
 
 /// A [`Nearest`] on its way through some shards.
@@ -42,6 +45,7 @@ pub struct Search<'a> {
     asked: &'a Nearest,
     dim: usize,
     pass: OnePass,
+    flip: IdFlip,
 }
 
 impl<'a> Search<'a> {
@@ -56,19 +60,25 @@ impl<'a> Search<'a> {
             )));
         }
         let dim = queries.len() / limits.len();
-        Ok(Self { asked, dim, pass: OnePass::new(dim, queries, &limits, asked.k) })
+        let flip = IdFlip::new(asked.is_signed);
+        Ok(Self { asked, dim, flip, pass: OnePass::new(dim, queries, &limits, asked.k) })
     }
 
     /// Searches one more shard.
     pub fn read(&mut self, name: &Name, blob: &BlobCursor) -> parquet::errors::Result<()> {
         let left_out = name.as_str().rsplit_once('/').and_then(|(folder, _)| self.asked.left_out.get(folder));
         let left_out = FxHashSet::from_iter(left_out.into_iter().flat_map(Packed::values::<u64>));
-        each_batch(blob, self.dim, |ids, coords| self.pass.offer(ids, coords, |id| !left_out.contains(&id)))
+        let flip = self.flip;
+        each_batch(blob, self.dim, |ids, coords| {
+            let ids = Vec::from_iter(ids.iter().map(|&id| flip.of(id)));
+            self.pass.offer(&ids, coords, |id| !left_out.contains(&flip.of(id)));
+        })
     }
 
     /// For each point found: its query's row, its id and its squared distance.
     pub fn lists(&self) -> Vec<Packed> {
-        let (queries, ids, squares): (Vec<_>, Vec<_>, Vec<_>) = self.pass.found().collect();
+        let (queries, mut ids, squares): (Vec<_>, Vec<_>, Vec<_>) = self.pass.found().collect();
+        self.flip.apply(&mut ids);
         vec![Packed::of(&queries), Packed::of(&ids), Packed::of(&squares)]
     }
 }

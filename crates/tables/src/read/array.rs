@@ -158,6 +158,14 @@ impl Array {
         }
     }
 
+    /// The ids that it was given, unless its rows are numbered.
+    pub fn own_ids(&self) -> Option<&[u64]> {
+        match &self.storage {
+            Storage::Memory { ids, .. } => ids.as_deref(),
+            _ => None,
+        }
+    }
+
     /// Appends `rows` to `points`. Unless there are ids, row 0 has `first_id`.
     pub fn read(
         &self,

@@ -20,6 +20,7 @@ use super::table::{IdSource, Origin, Table};
 use super::values::normalise;
 use super::{Element, InputFile, InputOptions, overlapping};
 use crate::error::distrusting;
+use crate::id_type::has_top_bit;
 use crate::{IdType, Problem, TableError};
 use float64::Float64Values;
 
@@ -40,6 +41,7 @@ pub struct Input {
     pins: Vec<Pin>,
     /// The whole matrix, if the input is [unrounded](Self::unrounded).
     float64: Option<Float64Values>,
+    has_negative_ids: bool,
 }
 
 struct Part {
@@ -93,6 +95,13 @@ impl Source {
         match self {
             Self::Table(table) => Some(table.id_source),
             Self::Array(_) => None,
+        }
+    }
+
+    fn id_type(&self) -> IdType {
+        match self {
+            Self::Table(table) => table.id_type,
+            Self::Array(array) => array.id_type,
         }
     }
 
@@ -166,7 +175,14 @@ impl Input {
             let problem = Problem::OtherIds { column: options.id_column.clone(), other: first.name.clone() };
             return Err(problem.in_file(&other.name));
         }
-        Ok(Self { parts, dim, options: options.clone(), pins: Vec::new(), float64: None })
+        let negative = first_with_top_bit(&parts, true, options.first_id)?;
+        if let Some(negative) = negative
+            && let Some(huge) = first_with_top_bit(&parts, false, options.first_id)?
+        {
+            return Err(huge.blamed(Problem::MixedSigns(negative.name.clone())));
+        }
+        let has_negative_ids = negative.is_some();
+        Ok(Self { parts, dim, options: options.clone(), pins: Vec::new(), float64: None, has_negative_ids })
     }
 
     /// Fails if any file's size or times show that it has been written, replaced or removed since it was opened.
@@ -201,11 +217,19 @@ impl Input {
 
     /// The type that the ids came in, or one that holds them all if the files differ.
     pub fn id_type(&self) -> IdType {
-        let types = self.parts.iter().map(|part| match &part.source {
-            Source::Table(table) => table.id_type,
-            Source::Array(array) => array.id_type,
-        });
-        types.reduce(IdType::common).expect("an input has rows")
+        let types = self.parts.iter().map(|part| part.source.id_type());
+        let common = types.reduce(IdType::common).expect("an input has rows");
+        IdType { is_signed: common.is_signed || self.has_negative_ids, ..common }
+    }
+
+    /// Whether any id is below zero. Reads give such an id as its two's complement.
+    pub fn has_negative_ids(&self) -> bool {
+        self.has_negative_ids
+    }
+
+    /// Whether any id is 2⁶³ or more, so that no signed type holds it. This may read every id.
+    pub fn has_huge_ids(&self) -> Result<bool, TableError> {
+        Ok(first_with_top_bit(&self.parts, false, self.options.first_id)?.is_some())
     }
 
     /// The number of rows in all files. At least one.
@@ -324,7 +348,8 @@ impl Input {
                 places.push((&part.name, row - part.rows.start));
             }
             if let [(first_file, first_row), (file, row), ..] = places[..] {
-                return Problem::RepeatedId { row, id, first_row, first_file: first_file.clone() }
+                return Problem::RepeatedId { row, id: id.into(), first_row, first_file: first_file.clone() }
+                    .with_id_type(self.id_type())
                     .in_file(file);
             }
         }
@@ -336,8 +361,30 @@ impl Part {
     fn parse<T>(&self, parse: impl FnOnce(&Source) -> Result<T, Problem>) -> Result<T, TableError> {
         let parsed = distrusting(|| parse(&self.source));
         self.pin.iter().try_for_each(Pin::check)?;
-        parsed.map_err(|problem| problem.in_file(&self.name))
+        parsed.map_err(|problem| self.blamed(problem))
     }
+
+    fn blamed(&self, problem: Problem) -> TableError {
+        problem.with_id_type(self.source.id_type()).in_file(&self.name)
+    }
+}
+
+/// The first part with a negative id, or without `is_signed`, with one of 2⁶³ or more.
+fn first_with_top_bit(parts: &[Part], is_signed: bool, first_id: u64) -> Result<Option<&Part>, TableError> {
+    for part in parts.iter().filter(|part| part.source.id_type().is_signed == is_signed) {
+        let last_number = [first_id.saturating_add(part.rows.end - 1)];
+        let is_found = match &part.source {
+            Source::Table(table) if table.id_source == IdSource::Column => {
+                part.parse(|_| table.has_top_bit())?
+            }
+            Source::Table(_) => has_top_bit(&last_number),
+            Source::Array(array) => has_top_bit(array.own_ids().unwrap_or(&last_number)),
+        };
+        if is_found {
+            return Ok(Some(part));
+        }
+    }
+    Ok(None)
 }
 
 fn extension(path: &Path) -> String {

@@ -11,12 +11,17 @@ use parquet::column::reader::{ColumnReader, ColumnReaderImpl, get_column_reader}
 use parquet::data_type::DataType;
 use parquet::file::metadata::{ColumnChunkMetaData, ParquetMetaDataReader};
 use parquet::file::serialized_reader::SerializedPageReader;
+use parquet::file::statistics::Statistics;
 use parquet::schema::types::{ColumnDescriptor, SchemaDescriptor};
 
 use super::column::{Column, LaterPages};
 use super::values::{Coordinates, Element};
 use super::{DIM_MAX, InputFile, InputOptions, overlapping};
+use crate::id_type::has_top_bit;
 use crate::{IdType, Problem};
+
+/// A search for a negative id holds so many at a time.
+const ID_SCAN_ROWS: u64 = 1 << 20;
 
 pub(super) enum Origin {
     File(Arc<InputFile>),
@@ -237,7 +242,7 @@ impl Table {
             ids.extend(wanted.map(|row| first_id.wrapping_add(group.rows.start + row)));
             return Ok(());
         };
-        let (start, first_row) = (ids.len(), column.rows.start + wanted.start);
+        let start = ids.len();
         let widen = |&bytes: &[u8; 4]| match self.id_type.is_signed {
             true => i64::from(i32::from_le_bytes(bytes)) as u64,
             false => u64::from(u32::from_le_bytes(bytes)),
@@ -249,11 +254,37 @@ impl Table {
             }
             Ok(())
         })?;
-        let mut signed = ids[start..].iter().map(|&id| id as i64).zip(first_row..);
-        match self.id_type.is_signed.then(|| signed.find(|&(id, _)| id < 0)).flatten() {
-            Some((id, row)) => Err(Problem::NegativeId { row, id }),
-            None => Ok(()),
+        if self.denies_negative_ids(group) && has_top_bit(&ids[start..]) {
+            return Err(Problem::damaged("it has a negative id, though its statistics say not"));
         }
+        Ok(())
+    }
+
+    /// Whether any id in its column is negative, or if they are unsigned, 2⁶³ or more.
+    pub fn has_top_bit(&self) -> Result<bool, Problem> {
+        for group in
+            self.groups.iter().filter(|group| group.ids.is_some() && !self.denies_negative_ids(group))
+        {
+            let rows = group.rows.end - group.rows.start;
+            for start in (0..rows).step_by(ID_SCAN_ROWS as usize) {
+                let mut ids = Vec::new();
+                self.read_ids(group, start..rows.min(start + ID_SCAN_ROWS), 0, &mut ids)?;
+                if has_top_bit(&ids) {
+                    return Ok(true);
+                }
+            }
+        }
+        Ok(false)
+    }
+
+    /// Whether the ids are signed, and the footer says that none in this group is below zero. Every read checks that.
+    fn denies_negative_ids(&self, group: &Group) -> bool {
+        let least = match group.ids.as_ref().and_then(ColumnChunkMetaData::statistics) {
+            Some(Statistics::Int32(values)) => values.min_opt().map(|&least| least.into()),
+            Some(Statistics::Int64(values)) => values.min_opt().copied(),
+            _ => None,
+        };
+        self.id_type.is_signed && least.is_some_and(|least| least >= 0)
     }
 }
 

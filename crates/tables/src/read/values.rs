@@ -116,7 +116,7 @@ impl<'a> Coordinates<'a> {
 
     fn problem(&self, coordinate: usize, value: f64) -> Problem {
         let place = coordinate / self.points.dim;
-        let (row, id) = (self.start.1 + (place - self.start.0) as u64, self.points.ids[place]);
+        let (row, id) = (self.start.1 + (place - self.start.0) as u64, self.points.ids[place].into());
         if !value.is_finite() {
             Problem::NotFinite { row, id, value }
         } else if (value as f32).is_infinite() {
@@ -134,7 +134,7 @@ pub(super) fn normalise(points: &mut Points, first: usize, first_row: u64) -> Re
     for ((vector, &id), row) in vectors.zip(&points.ids[first..]).zip(first_row..) {
         let norm = vector.iter().fold(0.0, |sum, &x| sum + f64::from(x) * f64::from(x)).sqrt();
         if norm == 0.0 {
-            return Err(Problem::ZeroVector { row, id });
+            return Err(Problem::ZeroVector { row, id: id.into() });
         }
         vector.iter_mut().for_each(|x| *x = (f64::from(*x) / norm) as f32);
     }

@@ -7,6 +7,7 @@ use std::io::{self, Write};
 use std::sync::LazyLock;
 
 use bytemuck::cast_slice;
+use kestrel_search::IdFlip;
 use kestrel_search::simd::widely;
 use parquet::basic::Encoding;
 use parquet::schema::types::SchemaDescriptor;
@@ -40,6 +41,8 @@ pub struct Rows<'a> {
     pub dictionary: &'a [u64],
     /// `k` for each id.
     pub distances: &'a [f32],
+    /// Turns `ids` and `dictionary` into the ids that are stored and hashed.
+    pub flip: IdFlip,
 }
 
 impl Rows<'_> {
@@ -71,10 +74,10 @@ impl Written {
             let (neighbours, distances) = bytes.split_at_mut(8 * k);
             for (neighbour, &slot) in neighbours.as_chunks_mut().0.iter_mut().zip(&rows.slots[row * k..][..k])
             {
-                *neighbour = rows.dictionary[slot as usize].to_le_bytes();
+                *neighbour = rows.flip.of(rows.dictionary[slot as usize]).to_le_bytes();
             }
             distances.copy_from_slice(cast_slice(&rows.distances[row * k..][..k]));
-            let hash = xxh3_128_with_seed(&bytes, id);
+            let hash = xxh3_128_with_seed(&bytes, rows.flip.of(id));
             written = written + Self { rows: 1, digest: [(hash >> 64) as u64, hash as u64] };
         }
         written
@@ -105,15 +108,16 @@ pub fn encode_group(rows: Rows) -> EncodedGroup {
 }
 
 fn ids(rows: Rows, compressor: &mut Compressor) -> Chunk {
+    let ids = Vec::from_iter(rows.ids.iter().map(|&id| rows.flip.of(id)));
     let mut chunk = ChunkBuilder::new(SCHEMA.column(0), Some(compressor));
-    chunk.push_page(rows.ids.len(), Encoding::PLAIN, &[cast_slice(rows.ids)]);
+    chunk.push_page(rows.ids.len(), Encoding::PLAIN, &[cast_slice(&ids)]);
     chunk.finish(rows.ids.len())
 }
 
 /// It also makes the digest, from the group's own dictionary. Unlike the region's, that stays in the cache.
 fn neighbours(rows: Rows, compressor: &mut Compressor) -> (Chunk, Written) {
     let mut chunk = ChunkBuilder::new(SCHEMA.column(1), Some(compressor));
-    let dictionary = Dictionary::new(rows.slots, rows.dictionary);
+    let mut dictionary = Dictionary::new(rows.slots, rows.dictionary);
     let (mut indices, mut packed, mut written) = (Vec::new(), Vec::new(), Written::default());
     for page in rows.pages() {
         let (levels, entries) = (list_levels(page.ids.len(), rows.k), entries(page.ids.len(), rows.k));
@@ -134,6 +138,7 @@ fn neighbours(rows: Rows, compressor: &mut Compressor) -> (Chunk, Written) {
         chunk.push_page(entries, Encoding::RLE_DICTIONARY, &[&levels, &packed]);
     }
     if !dictionary.ids.is_empty() {
+        rows.flip.apply(&mut dictionary.ids);
         chunk.set_dictionary(&dictionary.ids);
     }
     (chunk.finish(rows.ids.len()), written)

@@ -4,11 +4,12 @@ import base64
 import json
 import zlib
 from collections.abc import Iterable
-from dataclasses import asdict, dataclass, field
+from dataclasses import asdict, dataclass, field, replace
 from typing import NamedTuple, Self
 
 from kestrel.cluster import schema
 from kestrel.cluster.errors import Garbled
+from kestrel.core.result_format import ENGINE_ID_TYPE, common_id_type
 from kestrel.errors import KestrelError
 
 FORMAT_VERSION = 1
@@ -88,6 +89,9 @@ class _Record:
         )
 
 
+_NEGATIVE_SUFFIX = ", some negative"
+
+
 @dataclass(frozen=True)
 class Batch(_Record):
     """The points of one acknowledged `ingest`."""
@@ -120,6 +124,22 @@ class Batch(_Record):
     features: tuple[str, ...] = ()
     #: The `feeds.stamp` of its files from before they were read, if they had one.
     feed_stamp: str = ""
+    #: It is stored as a suffix of `id_type`. Release 08b52fe, which would tie such ids in the wrong order,
+    #: knows no type of that name, and so cannot commit a job over the batch.
+    has_negative_ids: bool = False
+
+    def encode(self) -> dict:
+        """The record as etcd holds it."""
+        value = super().encode()
+        value["id_type"] += _NEGATIVE_SUFFIX * value.pop("has_negative_ids")
+        return value
+
+    @classmethod
+    def decode(cls, value: dict) -> Self:
+        """Reads what `encode` wrote."""
+        batch = super().decode(value)
+        id_type, suffix, _ = batch.id_type.partition(_NEGATIVE_SUFFIX)
+        return replace(batch, id_type=id_type, has_negative_ids=True) if suffix else batch
 
     @classmethod
     def is_garbled(cls, value: dict) -> bool:
@@ -192,9 +212,30 @@ class Snapshot:
         return self.batches[0].metric
 
     @property
+    def has_negative_ids(self) -> bool:
+        """Whether any of its batches has one."""
+        return any(batch.has_negative_ids for batch in self.batches)
+
+    @property
+    def id_type(self) -> str:
+        """The type that holds the ids of all its batches."""
+        return common_id_type([batch.id_type for batch in self.batches], self.has_negative_ids)
+
+    @property
     def points(self) -> int:
         """The number of points in all its batches."""
         return sum(batch.points for batch in self.batches)
+
+
+def sign_conflict(batches: Iterable[tuple[str, str, bool]]) -> str | None:
+    """Says why some batches cannot share a dataset, if so. Each is its name in words, its `id_type` and `has_negative_ids`."""
+    negative, unsigned = None, None
+    for name, id_type, has_negative_ids in batches:
+        negative = name if has_negative_ids else negative
+        unsigned = name if id_type == ENGINE_ID_TYPE else unsigned
+    if not (negative and unsigned):
+        return None
+    return f"{negative} has negative ids, and {unsigned} has uint64 ids or row numbers; give every batch int64 ids"
 
 
 def is_shard(file: DurableFile) -> bool:

@@ -15,7 +15,7 @@ from typing import TYPE_CHECKING
 from kestrel import _native
 from kestrel.cluster import membership
 from kestrel.cluster.catalog import catalog, keys, records, suspension
-from kestrel.cluster.catalog.manifest import DurableFile, Result, Snapshot
+from kestrel.cluster.catalog.manifest import DurableFile, Result, Snapshot, sign_conflict
 from kestrel.cluster.catalog.records import Job
 from kestrel.cluster.context import Context
 from kestrel.cluster.errors import Garbled
@@ -29,6 +29,7 @@ from kestrel.cluster.jobs.repeated_keys import RepeatedKey, TurnEnded, refuse_re
 from kestrel.cluster.membership import is_unchanged
 from kestrel.cluster.redundancy import Redundancy
 from kestrel.cluster.restore import completeness, labels
+from kestrel.core.result_format import id_of, with_id_type
 from kestrel.errors import JobFailedError, KestrelError
 from kestrel.runtime.driver import (
     ATTEMPTS_PER_TURN,
@@ -213,7 +214,10 @@ class Execution:
         return Excluded(tasks=draining | spared, files=draining)
 
     def _spec(self, snapshot: Snapshot, options: dict, excluded: Excluded) -> dict:
-        """Raises `JobFailedError` if a worker is too small to plan the job."""
+        """Raises `JobFailedError` if a worker is too small to plan the job, or no type holds all the ids."""
+        signs = ((f"batch {each.name}", each.id_type, each.has_negative_ids) for each in snapshot.batches)
+        if conflict := sign_conflict(signs):
+            raise JobFailedError(conflict)
         members = self._members(excluded)
         room = disk_room.measure(self._context, self._detector.store, members)
         spec = {
@@ -223,7 +227,7 @@ class Execution:
             "points": snapshot.points,
             "shards": len(snapshot.shards),
             "worker_disk_bytes": room.available if room else None,
-        }
+        } | ({"has_negative_ids": True} if snapshot.has_negative_ids else {})
         return sizing.sized_for(spec, members or [self._context.node])
 
     def _members(self, excluded: Excluded) -> list[Member]:
@@ -339,14 +343,13 @@ class Execution:
             DurableFile(f["path"].split("/")[-1], f["bytes"], f["checksum"], f["rows"], tuple(f["nodes"]))
             for f in driver.ending["files"]
         ]
-        report = driver.report(first_turn=job.resumed_after)
+        report = with_id_type(driver.report(first_turn=job.resumed_after), snapshot.id_type)
         report |= {
             "job": owner.id,
             "dataset": job.dataset,
             "batches": [batch.name for batch in snapshot.batches],
             "batch_folders": [batch.folder for batch in snapshot.batches],
             "kept": _kept_types(snapshot),
-            "id_type": _native.common_id_type([batch.id_type for batch in snapshot.batches]),
             "coordinator": self._context.node.name,
         }
         if left_out:
@@ -456,7 +459,7 @@ def _explain(failure: dict, snapshot: Snapshot) -> str:
                 f"twice in batch {first}" if first == second else f"in both batch {first} and batch {second}"
             )
             return (
-                f"id {repeated} appears {where} of dataset {dataset}: remove one batch with "
+                f"id {id_of(repeated, snapshot.id_type)} appears {where} of dataset {dataset}: remove one batch with "
                 f"`kestrel drop {dataset} {second}`, ingest it again without that id, and run under a new job id"
             )
         case {"shard-lost": {"index": index}}:

@@ -19,6 +19,7 @@ from kestrel.cluster.storage.reading import SealedFolder
 from kestrel.cluster.storage.scans import Held, key, packed, scan
 from kestrel.cluster.storage.upload import takers
 from kestrel.core.parallel import in_parallel
+from kestrel.core.result_format import id_of
 from kestrel.core.text import texts
 from kestrel.errors import JobFailedError, UnavailableError
 from kestrel.io import inputs, keys
@@ -100,7 +101,7 @@ class Repeats:
             ids = np.frombuffer(
                 self._reader.patiently(lambda: folder.read_ids(file, np.arange(file.rows))), np.uint64
             )
-            return _Piece(batch.name, ids, pa.array(ids), ids)
+            return _Piece(batch.name, ids, pa.array(ids.astype(batch.id_type)), ids)
         rows = self._reader.table(batch, folder, file, ["id", batch.kept_order[0]]).drop_null()
         names = rows[batch.kept_order[0]].combine_chunks()
         return _Piece(batch.name, rows["id"].to_numpy(), names, keys.hashes(names))
@@ -152,8 +153,13 @@ class Repeats:
         batches = [
             replace(batch, points=batch.points - len(by_batch[batch.name])) for batch in snapshot.batches
         ]
+        id_type = snapshot.id_type
         notes = [
-            {"batch": shard.batch, "shard": shard.file.name, "ids": sorted(ids)}
+            {
+                "batch": shard.batch,
+                "shard": shard.file.name,
+                "ids": sorted(id_of(bits, id_type) for bits in ids),
+            }
             for shard, (_, ids) in zip(snapshot.shards, outcomes, strict=True)
             if ids
         ]

@@ -8,7 +8,7 @@ from typing import NamedTuple
 
 from kestrel import _native
 from kestrel.cluster.catalog import catalog, datasets, features, keys
-from kestrel.cluster.catalog.manifest import Batch, DurableFile, Manifest, is_shard
+from kestrel.cluster.catalog.manifest import Batch, DurableFile, Manifest, is_shard, sign_conflict
 from kestrel.cluster.config import Config
 from kestrel.cluster.errors import Unknown
 from kestrel.cluster.etcd import Clause, Etcd, Session
@@ -209,9 +209,19 @@ def _in_known_types(etcd: Etcd, dataset: str, source: Source) -> Source:
     return source._replace(kept=KeptColumns(schema, kept.key, lambda: map(cast, kept.pieces())))
 
 
+def _check_signs(etcd: Etcd, dataset: str, points: _native.Input) -> None:
+    """A job checks this again, since two ingests may pass at once."""
+    if points.has_negative_ids or points.id_type == ENGINE_ID_TYPE:
+        batches, _ = datasets.batches_so_far(etcd, dataset)
+        known = [(f"batch {batch.name}", batch.id_type, batch.has_negative_ids) for batch in batches]
+        if conflict := sign_conflict([*known, ("this batch", points.id_type, points.has_negative_ids)]):
+            raise InputError(conflict)
+
+
 def _validated(
     etcd: Etcd, dataset: str, name: str | None, source: Source, stack: contextlib.ExitStack
 ) -> _Offer:
+    _check_signs(etcd, dataset, source.points)
     digest = kept_files.with_keys(points_digest := source.points.validate(), source.kept)
     id_offset = kept_files.first_row_number(digest) if source.is_numbered else 0
     kept = stack.enter_context(kept_files.spooled(source.kept, id_offset))
@@ -280,6 +290,7 @@ def _add(
             keyed_digest=offer.keyed_digest,
             features=named.names,
             feed_stamp=offer.feed_stamp,
+            has_negative_ids=points.has_negative_ids,
         )
         manifest = Manifest(f"batch {name} of dataset {dataset}", files)
         gate.wait(config, etcd, etcd.patience)

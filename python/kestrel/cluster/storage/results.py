@@ -19,7 +19,7 @@ from kestrel.cluster.config import Config
 from kestrel.cluster.etcd import Etcd
 from kestrel.cluster.storage.reading import SealedFolder
 from kestrel.core.parallel import in_parallel
-from kestrel.core.result_format import ENGINE_ID_TYPE, REPORT_NAME, id_type_of
+from kestrel.core.result_format import ENGINE_ID_TYPE, REPORT_NAME, bits_of, id_of, id_type_of
 from kestrel.errors import InputError, NotFoundError
 from kestrel.io.lake import store
 from kestrel.io.lake.manifest import new_result
@@ -103,12 +103,14 @@ class JobResult(Questions):
 
     def neighbors(self, point: int) -> NeighborList:
         """Looks up one id. Each node searches its own files, so this is quick at any size."""
-        point = operator.index(point)
-        place = self._folder.find_row(self._files, point) if 0 <= point < 2**64 else None
+        point, id_type = operator.index(point), id_type_of(self.report)
+        bits = bits_of(point, id_type)
+        place = None if bits is None else self._folder.find_row(self._files, bits)
         if place is None:
             raise NotFoundError(f"job {self.record.job} has no point with id {point}")
         file, position = place
-        (row,) = self._folder.read_rows(file, [position])
+        ((_, neighbors, distances),) = self._folder.read_rows(file, [position])
+        row = point, [id_of(each, id_type) for each in neighbors], distances
         if not self.report["scores"]:
             return NeighborList(*row)
         return NeighborList(*row, self.rows.scores_in(self._files.index(file))[0][position].as_py())

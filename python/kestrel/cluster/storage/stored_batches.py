@@ -16,9 +16,11 @@ from kestrel.cluster.etcd import Etcd
 from kestrel.cluster.storage.reading import SealedFolder
 from kestrel.cluster.storage.scans import Held, key, packed, scan, scan_one
 from kestrel.core.parallel import in_parallel
+from kestrel.core.result_format import is_signed, wide_id_type
 from kestrel.errors import NotFoundError
 from kestrel.io.drift import piece_in
 from kestrel.io.kept import joinable
+from kestrel.results.id_arrays import as_bits
 from kestrel.results.nearest import Nearest
 from kestrel.results.reader import Among
 
@@ -122,22 +124,25 @@ class StoredBatches:
             rows = table_in(data or place.folder.fetch(place.file), ["id", *names])
             rows = joinable(piece_in(rows, self._report["kept"], self._job))
         if left_out := self._left_out.get(place.batch):
-            rows = rows.filter(~np.isin(rows["id"].to_numpy(), np.array(left_out, np.uint64)))
+            rows = rows.filter(~np.isin(rows["id"].to_numpy(), as_bits(left_out)))
         return rows
 
     def nearest(self, queries: np.ndarray, k: int) -> Nearest:
         """Does `RowReader.nearest`. The nodes read their shards once for each share of the queries that fits a request."""
         files, found = (
             [Held.of(*place[1:]) for place in self._places((), shards=True)],
-            Nearest(len(queries), k),
+            Nearest(len(queries), k, id_type := wide_id_type(self._report)),
         )
-        left_out = {
-            self._paths[name]: packed(np.array(ids, np.uint64)) for name, ids in self._left_out.items()
-        }
+        left_out = {self._paths[name]: packed(as_bits(ids)) for name, ids in self._left_out.items()}
         step = min(_COORDS_MAX // queries.shape[1], _NEIGHBORS_MAX // k)
 
         def search(some: slice) -> None:
-            fixed = {"queries": packed(queries[some]), "k": k, "left_out": left_out}
+            fixed = {
+                "queries": packed(queries[some]),
+                "k": k,
+                "left_out": left_out,
+                "is_signed": is_signed(id_type),
+            }
             question = lambda: {"nearest": fixed | {"limits": packed(found.limits[some])}}
             for _, answer in scan(self._client, files, question, _NODES_SEARCHING_AT_ONCE):
                 if answer:

@@ -114,9 +114,11 @@ class StoredRows(RowReader):
         """The rows at those positions. The store picks out a few; for many, the whole file is fetched."""
         if len(positions) > max(_ROWS_PICKED_MAX, _SHARE_PICKED_MAX * self._files[part].rows):
             with self._whole_parts:
-                return table_in(self._folder.fetch(self._files[part])).take(positions)
-        rows = self._folder.read_rows(self._files[part], positions.tolist())
-        return pa.table(list(zip(*rows, strict=True)), schema=row_schema(self.report))
+                stored = table_in(self._folder.fetch(self._files[part])).take(positions)
+        else:
+            rows = self._folder.read_rows(self._files[part], positions.tolist())
+            stored = pa.table(list(zip(*rows, strict=True)), schema=row_schema({}))
+        return stored.cast(row_schema(self.report), safe=False)
 
     def find(self, ids: np.ndarray) -> Iterator[tuple[int, np.ndarray]]:
         """Each node searches its own files."""

@@ -33,6 +33,7 @@ from kestrel.verify.links import STEP_BYTES, check_links, rows_that_fit
 from kestrel.verify.progress import Show
 from kestrel.verify.scans import RESULT_COLUMNS, SCORE_COLUMNS, Census, Claims, Draw, count_ids, is_in
 from kestrel.verify.shuffle import LocalScratch, Scratch
+from kestrel.verify.signs import naming_ids
 
 #: A batch has about this many values at most, however long its vectors or its lists are.
 _BATCH_VALUES = 1 << 21
@@ -265,7 +266,8 @@ def check_job(etcd: Etcd, job: str, effort: Effort, spread: Spread, rows_max: in
     record, report = catalog.committed(etcd, job)
     inputs = [piece for piece in _batch_pieces(etcd, report, ["id", "vector"]) if is_shard(piece.file)]
     results = [piece for whole in _result_pieces(etcd, record) for piece in whole.split(rows_max)]
-    verdict = check(inputs, results, Claims.of(report), effort, spread)
+    with naming_ids(Claims.of(report).is_signed):
+        verdict = check(inputs, results, Claims.of(report), effort, spread)
     return replace(verdict, kept_unchecked=tuple(report.get("kept") or ()))
 
 
@@ -283,7 +285,8 @@ def check_job_links(
     k = min(claims.k, sum(file.rows for file in files) - 1)
     rows_max = min(rows_max, rows_that_fit(memory, k))
     pieces = [piece for whole in files for piece in whole.split(rows_max)]
-    check_links(pieces, k, claims.scoring, claims.metric, spread, scratch, memory)
+    with naming_ids(claims.is_signed):
+        check_links(pieces, k, claims.scoring, claims.metric, spread, scratch, memory)
 
 
 def check_job_here(config: Config, etcd: Etcd, job: str, effort: Effort, show: Show) -> Verdict:
@@ -330,7 +333,7 @@ def _batch_pieces(etcd: Etcd, report: dict, columns: Sequence[str]) -> list[Stor
     def repeats(batch: str, file: DurableFile) -> list[int]:
         notes = (note for note in report.get("repeats", ()) if note["batch"] == batch)
         return [
-            point
+            point % 2**64
             for note in notes
             if note["shard"] == file.name or not is_shard(file)
             for point in note["ids"]

@@ -228,6 +228,17 @@ class ParquetRows:
             candidates = " or ".join(repr(field.name) for field in self._ambiguous[name])
             raise InputError(f"{self._url} may have column {name!r} as {candidates}; rewrite the file")
 
+    def has_top_bit(self, name: str, is_signed: bool) -> bool:
+        """Whether a column of integers has a negative one, or if it is unsigned, one of 2^63 or more."""
+        if is_signed:
+            stored = [self._stored[self.spelling(name)].name]
+            groups = range(self._file.num_row_groups)
+            known = [chunk.statistics for group in groups for chunk in self._chunks(group, stored)]
+            if all(each and each.has_min_max for each in known):
+                return any(each.min < 0 for each in known)
+        runs = (batch[0].cast(pa.int64(), safe=False) for batch in self.batches([name], 0, self.rows))
+        return any(run.drop_null().to_numpy().min(initial=0) < 0 for run in runs)
+
     def position(self, live_row: int) -> int:
         """Where a live row lies in the file, counting the deleted rows before it."""
         live_before = self._deleted - np.arange(len(self._deleted))

@@ -90,7 +90,7 @@ impl Input {
         let Float64Points { dim, ids, coords: wide } = self.finite_rows(values, rows.clone())?;
         let mut coords = Vec::with_capacity(ids.len() * dim);
         for ((vector, &id), row) in (*wide).as_ref().chunks_exact(dim).zip(&ids).zip(rows) {
-            let zero = || Problem::ZeroVector { row, id }.in_file(&self.parts[0].name);
+            let zero = || self.parts[0].blamed(Problem::ZeroVector { row, id: id.into() });
             coords.extend(unit_vector(vector).ok_or_else(zero)?);
         }
         Ok(Points { dim, ids, coords })
@@ -106,6 +106,6 @@ impl Input {
         }
         let at = values.as_ref().iter().position(|x| !x.is_finite()).expect("the scan saw one");
         let (row, id, value) = (rows.start + (at / dim) as u64, ids[at / dim], values.as_ref()[at]);
-        Err(Problem::NotFinite { row, id, value }.in_file(&self.parts[0].name))
+        Err(self.parts[0].blamed(Problem::NotFinite { row, id: id.into(), value }))
     }
 }
