@@ -2,13 +2,14 @@
 """Wall time from Python, beside the best exact library for each case. Run it with `make peers`.
 
 Both sides build and search on all the cores that this process may use, in alternate runs, and the median counts.
-A fresh sample of our rows must equal brute force to the bit. Peers round differently, so their distances must only be close.
+A fresh sample of our rows must equal brute force to the bit. Peers round differently, so every one of their distances must only be close to ours.
 Fashion-MNIST is Debian's package `dataset-fashion-mnist`; without it those cases are left out.
 So are those of sentences, unless `make peers EMBEDDINGS=FOLDER` names what bench/embeddings.py wrote.
 """
 
 import argparse
 import gzip
+import itertools
 import os
 import statistics
 import time
@@ -97,17 +98,37 @@ def cases(random, embeddings: Path | None):
     yield Case(name, points, 15, built, 1, queries, search=lambda: index.search(queries, 15))
 
 
+def other_cases(random):
+    """Shapes for which nothing was tuned. The aim is only not to lose."""
+    noise = lambda *shape: random.standard_normal(shape, np.float32)
+    for rows, dim, k in (300, 768, 5), (2500, 128, 30), (5000, 384, 15), (20_000, 64, 10), (10_000, 3072, 50):
+        yield Case(f"other: noise, {rows:,} × {dim:,}, k = {k}", noise(rows, dim), k, FLAT, 1)
+    for count in 10, 5000:
+        name = f"other: {count:,} queries against noise, 200k × 256, k = 10"
+        yield Case(name, noise(200_000, 256), 10, FLAT, 1, noise(count, 256))
+    yield Case(
+        "other: 100 queries against noise, 500k × 96, k = 10", noise(500_000, 96), 10, FLAT, 1, noise(100, 96)
+    )
+    clusters = 3 * noise(50, 200)[random.zipf(1.5, 40_000) % 50] + noise(40_000, 200)
+    yield Case("other: uneven clusters, 40k × 200, k = 25", clusters, 25, FLAT, 1)
+    yield Case("other: noise, 200k × 8, k = 10", noise(200_000, 8), 10, TREES, 1)
+    yield Case("other: float64, 10k × 2, k = 5", random.random((10_000, 2)), 5, TREES, 1)
+
+
 def timed(search, *arguments, **options):
-    """A short call is repeated, and its median counts. Otherwise the other side's threads would still be spinning beside it."""
-    seconds = []
+    """The answer, and the seconds of wall time and of CPU.
+
+    A short call is repeated, and its median counts. Otherwise the other side's threads would still be spinning beside it.
+    """
+    seconds, cpu_before = [], time.process_time()
     while sum(seconds) < SECONDS_MIN:
         start = time.perf_counter()
         found = search(*arguments, **options)
         seconds.append(time.perf_counter() - start)
-    return found, statistics.median(seconds)
+    return found, (statistics.median(seconds), (time.process_time() - cpu_before) / len(seconds))
 
 
-def measure(case: Case, repeats: int, random) -> dict[str, list[float]]:
+def measure(case: Case, repeats: int, random) -> dict[str, list[tuple[float, float]]]:
     points, queries, k = case.points, case.queries, case.k
     seconds = {name: [] for name in ["Kestrel", *case.peers]}
     # A peer is given unit vectors, and so is spared making them.
@@ -117,7 +138,6 @@ def measure(case: Case, repeats: int, random) -> dict[str, list[float]]:
     neighbors, distances = brute_force.neighbors(
         np.arange(len(points)), points, k, rows, queries=queries, metric=case.metric
     )
-    squared = 2 * distances if case.metric == "cosine" else distances**2
     ours = case.search or (lambda: kestrel.knn(points, k, queries=queries, metric=case.metric))
     for _ in range(repeats):
         found, took = timed(ours)
@@ -125,10 +145,11 @@ def measure(case: Case, repeats: int, random) -> dict[str, list[float]]:
             found.distances[rows], distances
         )
         seconds["Kestrel"].append(took)
+        squared = 2 * found.distances if case.metric == "cosine" else found.distances**2
+        expected = squared if case.peers is FLAT else found.distances
         for name, search in case.peers.items():
             found, took = timed(search, given, asked, k + self_columns)
-            expected = squared if case.peers is FLAT else distances
-            np.testing.assert_allclose(found[rows, self_columns:], expected, 1e-3, 1e-5 * expected.max())
+            np.testing.assert_allclose(found[:, self_columns:], expected, 1e-3, 1e-5 * expected.max())
             seconds[name].append(took)
     return seconds
 
@@ -140,15 +161,17 @@ def main():
     parser.add_argument("--embeddings", type=Path, default=os.environ.get("EMBEDDINGS"), metavar="FOLDER")
     arguments, random = parser.parse_args(), np.random.default_rng()
     print(f"{_native.usable_cores()} cores, kernel {_native.kernels()[0]}, load {os.getloadavg()[0]:.0f}\n")
-    print("| Case | Kestrel, s | Best peer | Its s | Ratio | Aim |\n|---|---|---|---|---|---|")
-    for case in cases(random, arguments.embeddings):
+    print(
+        "| Case | Kestrel, s | CPU s | Best peer | Its s | Its CPU s | Ratio | Aim |\n|---|---|---|---|---|---|---|---|"
+    )
+    for case in itertools.chain(cases(random, arguments.embeddings), other_cases(random)):
         if arguments.only in case.name:
             seconds = measure(case, arguments.repeats, random)
-            medians = {each: statistics.median(times) for each, times in seconds.items()}
+            medians = {each: tuple(np.median(times, axis=0)) for each, times in seconds.items()}
             best = min(case.peers, key=medians.get)
-            ours, theirs = medians["Kestrel"], medians[best]
+            (ours, our_cpu), (theirs, their_cpu) = medians["Kestrel"], medians[best]
             print(
-                f"| {case.name} | {ours:.3g} | {best} | {theirs:.3g} | {theirs / ours:.2f} | {case.aim} |",
+                f"| {case.name} | {ours:.3g} | {our_cpu:.3g} | {best} | {theirs:.3g} | {their_cpu:.3g} | {theirs / ours:.2f} | {case.aim} |",
                 flush=True,
             )
 

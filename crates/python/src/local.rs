@@ -12,7 +12,7 @@ use rayon::ThreadPool;
 
 use crate::allocator::{AMPLE_BYTES, within};
 use crate::buffers::writable;
-use crate::call::interruptible;
+use crate::call::{interruptible, uninterrupted};
 use crate::input::Input;
 use crate::pool::with_kept_pool;
 use crate::results::stamped;
@@ -20,6 +20,8 @@ use crate::results::stamped;
 /// A job is small if its vectors and lists have at most so many values. Its threads are then kept for the next call, and
 /// nothing watches its memory. A larger job's threads end with it, which frees all that the allocator holds for them.
 const SMALL_JOB_VALUES: u64 = 1 << 21;
+/// A small job of at most so many rows ends too soon to need a thread that leaves the caller free for Ctrl-C.
+const BRIEF_JOB_ROWS: u64 = 1 << 12;
 
 /// Fills `folder` and returns the report. Options, events and the report are all JSON.
 /// `observe` is called from several threads; if it raises, the job stops and so does this call.
@@ -62,7 +64,9 @@ pub fn run_local(
         let report = run((&input.0, queries), &options, pool, &folder, matrices.as_ref(), &tell, cancelled)?;
         Ok(serde_json::to_string(&stamped(report)).expect("plain data"))
     };
-    let report = if is_small {
+    let report = if is_small && rows <= BRIEF_JOB_ROWS && options.regions.is_none() {
+        with_kept_pool(py, threads, |pool| uninterrupted(py, || job(pool, &AtomicBool::new(false))))
+    } else if is_small {
         with_kept_pool(py, threads, |pool| interruptible(py, |cancelled| job(pool, cancelled)))
     } else {
         interruptible(py, |cancelled| within(options.memory_bytes, || job(&new_pool(threads)?, cancelled)))

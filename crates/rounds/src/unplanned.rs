@@ -1,6 +1,6 @@
 //! The whole search of a job in one process, as one task, where a plan would gain nothing and the points fit in memory.
 
-use kestrel_search::{Index, Kernel};
+use kestrel_search::{Index, Kernel, Lists, Points, flat_neighbours};
 use kestrel_tables::Input;
 use kestrel_task::{Files, JobSpec, Kind, Result, TaskOutput};
 
@@ -38,14 +38,17 @@ pub fn search_unplanned(
         return search_float64(spec, files, points, queries);
     }
     let (context, k) = (Context { index: 0, spec, files }, spec.list_length());
-    let mut all = points.read_in_parallel(0..points.rows())?;
-    spec.id_flip().apply(&mut all.ids);
+    let read = |input: &Input, rows| -> Result<Points> {
+        let mut points = input.read_in_parallel(rows)?;
+        spec.id_flip().apply(&mut points.ids);
+        Ok(points)
+    };
+    let all = read(points, 0..points.rows())?;
     [points].into_iter().chain(queries).try_for_each(Input::check_ids)?;
-    let index = context.search(|stop| Index::build_with(all, Kernel::chosen(), stop))?;
     let mut writer = GroupWriter::new(context, Kind::HomeRows);
-    let mut store = |ids: &[u64], lists: kestrel_search::Lists| {
+    let mut store = |ids: &[u64], lists: Lists, searched: &Points| {
         let groups = Vec::from_iter(ids.chunks(group_rows(k)).zip((0..).step_by(group_rows(k))));
-        writer.write(&index.points().ids, &groups, |&(ids, first)| {
+        writer.write(&searched.ids, &groups, |&(ids, first)| {
             let mut group = Group::with_capacity(ids.len(), k, spec.metric);
             for (&id, (positions, squared)) in ids.iter().zip((first..).map(|row| lists.row(row))) {
                 group.push(id, k, squared.iter().copied().zip(positions.iter().copied()));
@@ -53,17 +56,25 @@ pub fn search_unplanned(
             group
         })
     };
-    let Some(queries) = queries else {
-        store(
-            &index.points().ids,
-            context.search_visibly(&index, |stop| index.self_neighbours(k, None, stop))?,
-        )?;
+    let batches = queries.map_or(Vec::new(), |queries| {
+        queries.cut((queries.rows() * (32 + 4 * spec.dim + 12 * k) as u64).div_ceil(BATCH_BYTES))
+    });
+    let mut unread = batches.iter().filter_map(|rows| Some(read(queries?, rows.clone())));
+    let first = unread.next().transpose()?;
+    if batches.len() <= 1
+        && let coords = first.as_ref().map(|batch| &batch.coords[..])
+        && let Some(lists) = flat_neighbours(&all, coords, k, Kernel::chosen(), &|| files.cancelled())
+    {
+        store(&first.as_ref().unwrap_or(&all).ids, lists, &all)?;
         return writer.finish();
-    };
-    let batches = queries.cut((queries.rows() * (32 + 4 * spec.dim + 12 * k) as u64).div_ceil(BATCH_BYTES));
-    for (number, rows) in batches.iter().enumerate() {
-        let mut batch = queries.read_in_parallel(rows.clone())?;
-        spec.id_flip().apply(&mut batch.ids);
+    }
+    let index = context.search(|stop| Index::build_with(all, Kernel::chosen(), stop))?;
+    if queries.is_none() {
+        let lists = context.search_visibly(&index, |stop| index.self_neighbours(k, None, stop))?;
+        store(&index.points().ids, lists, index.points())?;
+    }
+    for (number, batch) in first.map(Ok).into_iter().chain(unread).enumerate() {
+        let batch = batch?;
         let lists = context.search(|stop| {
             let poll = || {
                 files
@@ -72,7 +83,7 @@ pub fn search_unplanned(
             };
             index.neighbours_of(&batch.coords, &vec![f64::INFINITY; batch.len()], k, &poll)
         })?;
-        store(&batch.ids, lists)?;
+        store(&batch.ids, lists, index.points())?;
     }
     writer.finish()
 }

@@ -125,7 +125,11 @@ impl Index {
             positions.end <= self.points.len() && wanted.is_none_or(|flags| flags.len() == positions.len())
         );
         let wanted = Wanted::new(positions.clone(), wanted);
-        let batches = self.own_batches(&wanted, k);
+        let mut batches = self.own_batches(&wanted, k);
+        if let [Batch::Own { home, entries, wanted }] = &batches[..] {
+            let batch = |entries: &[u32]| Batch::Own { home: *home, entries: entries.to_vec(), wanted };
+            batches = entries.chunks(thread_share(entries.len())).map(batch).collect();
+        }
         let is_whole = wanted.flags.is_none() && positions.len() == self.points.len();
         self.answer(batches, Lists::empty(positions.len(), k), is_whole, cancelled)
     }
@@ -217,8 +221,7 @@ impl Index {
         let own = (matrix(&self.points), &self.patches[..]);
         let tighter = with_simd!(self.kernel, simd => first_limits(simd, own, queries, limits_squared, k));
         let limits_squared = tighter.as_deref().unwrap_or(limits_squared);
-        // A few queries are still shared among all threads.
-        let share = queries.len().div_ceil(rayon::current_num_threads()).next_multiple_of(4 * LANES).max(1);
+        let share = thread_share(queries.len());
         let batches = patches.flat_map(|rows| rows.chunks(batch_rows(k, queries.dim).min(GROUP).min(share)));
         let batches = batches.map(|rows| Batch::Foreign { queries, rows, limits_squared }).collect();
         self.answer(batches, Lists::empty(queries.len(), k), false, cancelled)
@@ -305,6 +308,11 @@ impl Index {
         self.progress.asked.store(0, Relaxed);
         filled.map(|()| lists)
     }
+}
+
+/// The size of batch with which a few queries are still shared among all threads.
+fn thread_share(queries: usize) -> usize {
+    queries.div_ceil(rayon::current_num_threads()).next_multiple_of(4 * LANES).max(1)
 }
 
 pub(crate) fn matrix(points: &Points) -> Matrix<'_> {

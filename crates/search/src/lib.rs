@@ -43,6 +43,6 @@ pub use lists::Lists;
 pub use matches::{Ball, Matches, Omission};
 pub use one_pass::OnePass;
 pub use points::{Points, ROUND_UP, squared_distance};
-pub use query::thread_bytes;
+pub use query::{flat_neighbours, thread_bytes};
 pub use simd::Kernel;
 pub use within::Found;

@@ -1,6 +1,7 @@
 """`kestrel.Index`: points that are arranged once, and searched many times."""
 
 import contextlib
+import numbers
 import os
 from collections.abc import Callable, Iterator, Sequence
 from pathlib import Path
@@ -266,6 +267,10 @@ class Index:
                 raise InputError("query_ids and keep are for queries; give some, or leave those out")
             yield Rows(None, self.ids, self.kept)
             return
+        if isinstance(queries, numbers.Real):
+            raise InputError(
+                f"the queries are {queries}; for the points' own lists, give k or radius by name"
+            )
         # A column that the points keep is none of their features, and so none of the queries' either.
         others = () if self.kept is None else self.kept.column_names
         with inputs.opened(queries, ids, keep=keep, leave_out=others, **self._settings["reading"]) as source:
