@@ -276,3 +276,10 @@ def test_queries_of_bytes_are_never_all_widened():
         assert peak() - before < 3 * queries.nbytes, (peak() - before) / queries.nbytes
     """
     subprocess.run([sys.executable, "-c", script], check=True)
+
+
+def test_a_number_in_place_of_the_queries_is_explained():
+    index = kestrel.Index([[0], [1]])
+    for call in index.search, index.within:
+        with pytest.raises(kestrel.errors.InputError, match="give k or radius by name"):
+            call(5)

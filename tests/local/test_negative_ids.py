@@ -10,10 +10,13 @@ import pyarrow.csv
 import pyarrow.parquet as pq
 import pytest
 from kestrel import cli
+from kestrel.core.options import JobOptions
 from kestrel.errors import InputError, NotFoundError, WrongResultError
+from kestrel.io import inputs
 from kestrel.io.shards import PinnedInput
 from kestrel.io.source import Reading
 from kestrel.results.folder import FolderResult
+from kestrel.runtime import local
 from kestrel.verify import brute_force
 
 from tests.signed import assert_same_answers, assert_twins, points, shifted
@@ -96,6 +99,15 @@ def test_a_folder_answers_as_that_of_shifted_ids(tmp_path, id_type, count):
         result.neighbors(2**64 - 1)
     assert not run("report", tmp_path / "signed", "--out", tmp_path / "page.html")
     assert f"<code>{result.groups()['id'][0]}</code>" in (tmp_path / "page.html").read_text()
+
+
+@pytest.mark.parametrize("layout", [{"parts": 3}, {"segments": 2}, {"max_replication": None}], ids=str)
+def test_shards_scouts_segments_and_either_exchange_keep_the_digest(tmp_path, monkeypatch, layout):
+    monkeypatch.setenv("KESTREL_SCOUTS", "1")
+    table, options = points("int64", 3000), JobOptions(6, 4, scores=True, **{"max_replication": 1} | layout)
+    report = local.run_job(inputs.from_memory(table), tmp_path, options, shard_rows=400)
+    whole = kestrel.knn(table, 6, scores=True).report
+    assert (report["digest"], report["duplicate_groups"]) == (whole["digest"], whole["duplicate_groups"])
 
 
 def test_a_radius_and_queries_of_a_csv_file_verify(tmp_path):

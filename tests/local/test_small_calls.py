@@ -43,3 +43,15 @@ def test_a_folder_is_made_only_for_scratch_files_and_is_private(rows, memory, mo
 
 def test_small_calls_share_their_threads():
     assert subprocess.check_output([sys.executable, "-c", THREADS_LEFT], text=True) == "3\n"
+
+
+@pytest.mark.parametrize(("rows", "queries"), [(1500, None), (2049, None), (70_000, 100), (70_000, 300)])
+@pytest.mark.parametrize("shape", ["noise", "copies", "huge"])
+def test_a_call_that_needs_no_index_gives_the_digest_of_a_planned_job(rows, queries, shape):
+    """Among copies and huge values the search without an index gives up, and one is built after all."""
+    vectors = np.random.default_rng(rows).standard_normal((rows + 300, 5), np.float32)
+    vectors = {"noise": vectors, "copies": np.sign(vectors[:, :2]), "huge": vectors * np.float32(1e30)}[shape]
+    asked = {"queries": queries and vectors[-queries:], "ids": np.arange(rows)[::-1]}
+    found, planned = (kestrel.knn(vectors[:rows], 9, regions=regions, **asked) for regions in (None, 2))
+    assert found.report["digest"] == planned.report["digest"]
+    assert np.array_equal(found.neighbors, planned.neighbors)

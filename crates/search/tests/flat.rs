@@ -17,8 +17,13 @@ fn check(points: &Points, queries: Option<&Points>, k: usize) -> bool {
         all.into_iter().take(k).collect::<(Vec<_>, Vec<_>)>()
     }));
     let answers = |kernel: &Kernel| {
-        let lists =
-            flat_neighbours(points, queries.map(|queries| &queries.coords[..]), k, *kernel, &|| false);
+        let lists = flat_neighbours(
+            (points.dim, &points.ids, &points.coords),
+            queries.map(|queries| &queries.coords[..]),
+            k,
+            *kernel,
+            &|| false,
+        );
         lists
             .inspect(|lists| {
                 for (query, (rows, squared)) in truth.iter().enumerate() {
@@ -75,7 +80,18 @@ fn the_margin_covers_rounding_and_underflow() {
 }
 
 #[test]
+fn a_value_that_is_not_finite_gives_nothing() {
+    for (value, row) in [(f32::NAN, 0), (f32::NAN, 99), (f32::INFINITY, 0), (f32::NEG_INFINITY, 99)] {
+        let Points { ids, mut coords, .. } = Shape::Noise.points(&mut Random(3), 100, 3);
+        coords[3 * row + 2] = value;
+        assert!(
+            flat_neighbours((3, &ids, &coords), Some(&[0.0; 3]), 5, Kernel::chosen(), &|| false).is_none()
+        );
+    }
+}
+
+#[test]
 fn a_cancelled_search_gives_nothing() {
     let points = Shape::Noise.points(&mut Random(3), 100, 3);
-    assert!(flat_neighbours(&points, None, 5, Kernel::chosen(), &|| true).is_none());
+    assert!(flat_neighbours((3, &points.ids, &points.coords), None, 5, Kernel::chosen(), &|| true).is_none());
 }

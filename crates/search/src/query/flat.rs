@@ -17,15 +17,16 @@ use std::ops::Range;
 use rayon::prelude::*;
 
 use super::settle::Ranking;
-use crate::index::matrix;
 use crate::layout::Matrix;
 use crate::lists::RowWriter;
 use crate::patch::REPEATED;
 use crate::simd::{Floats, LANES, Lanes, Simd, gather_tile, merge_into, unrolled, vectorised, with_simd};
-use crate::{Cancelled, Kernel, Lists, Points};
+use crate::{Cancelled, Kernel, Lists};
 
-/// With more than this many of both points and queries, an index repays its building. See `journal/designs/small-calls.md`.
-const FEWER_SIDE_MAX: usize = 2048;
+/// Among this many points, an index saves a query nothing. `journal/designs/no-index.md` has the measurements.
+const FEW_POINTS: usize = 2048;
+/// Building an index costs as much as the first number of queries and the second for each dimension, up to the third.
+const FEW_QUERIES: [usize; 3] = [128, 4, 1024];
 /// Finding `T` costs the square of the lists' length.
 const KEEP_MAX: usize = 128;
 /// A *group* of so many tiles of queries is compared with each point together.
@@ -47,29 +48,31 @@ const SHARED_VALUES_MIN: usize = 1 << 15;
 /// A value for each query of a group.
 type Keys = [Floats; TILES];
 
-/// The first `k` rows of `points` for each row of `queries`, or without any, each point's first `k` others.
+/// The first `k` points for each row of `queries`, or without any, each point's first `k` others.
 ///
 /// `None` if cancelled, or if an [`Index`](crate::Index) should do it: because that is faster, or float32 rules out too little.
+/// It is also `None` if any value is not finite, so the caller need not have checked them.
 pub fn flat_neighbours(
-    points: &Points,
+    (dim, ids, coords): (usize, &[u64], &[f32]),
     queries: Option<&[f32]>,
     k: usize,
     kernel: Kernel,
     cancelled: Cancelled,
 ) -> Option<Lists> {
     let (is_own, keep) = (queries.is_none(), k + usize::from(queries.is_none()));
-    let queries = Matrix { dim: points.dim, coords: queries.unwrap_or(&points.coords) };
-    let is_small = points.len().min(queries.len()) <= FEWER_SIDE_MAX && points.len() < REPEATED as usize;
-    if !is_small || k == 0 || keep > KEEP_MAX.min(points.len()) {
+    let (points, queries) = (Matrix { dim, coords }, Matrix { dim, coords: queries.unwrap_or(coords) });
+    let is_small = points.len() <= FEW_POINTS
+        || queries.len() <= FEW_QUERIES[2].min(FEW_QUERIES[0] + FEW_QUERIES[1] * dim);
+    if !is_small || points.len() >= REPEATED as usize || k == 0 || keep > KEEP_MAX.min(points.len()) {
         return None;
     }
     let mut lists = Lists::empty(queries.len(), k);
     let stripes = lists.stripes();
     with_simd!(kernel, simd => {
-        let flat = Flat::new(simd, matrix(points), keep)?;
+        let flat = Flat::new(simd, points, keep)?;
         Vec::from_iter(0..queries.len() as u32).par_chunks(GROUP).with_max_len(1).try_for_each(|rows| {
             let candidates = flat.candidates(simd, &flat.group(simd, queries, rows)?, cancelled)?;
-            let mut ranking = Ranking::new(flat.points, &points.ids);
+            let mut ranking = Ranking::new(points, ids);
             vectorised!(simd, for (&row, candidates) in rows.iter().zip(&candidates) {
                 ranking.rank(simd, queries.row(row), candidates, f64::INFINITY, keep);
                 let writer = &mut RowWriter::new(k, &stripes);

@@ -93,6 +93,16 @@ impl Array {
         }
     }
 
+    /// The values, if this is an aligned float32 matrix that the caller holds.
+    pub fn float32_in_memory(&self) -> Option<&[f32]> {
+        match &self.storage {
+            Storage::Memory { values, .. } if self.element == Element::F32 => {
+                bytemuck::try_cast_slice(values).ok()
+            }
+            _ => None,
+        }
+    }
+
     pub fn open_npy(source: &Arc<InputFile>) -> Result<Self, Problem> {
         let mut reader = source.open()?;
         let header =

@@ -294,6 +294,12 @@ impl Input {
         failure.map_or(Ok(points), Err)
     }
 
+    /// The coordinates that [`Self::read`] would give, if that needs no copy. They have not been checked, and may not be finite.
+    pub fn unchecked_coords(&self) -> Option<&[f32]> {
+        let Source::Array(array) = &self.parts[0].source else { return None };
+        array.float32_in_memory().filter(|_| self.metric() == Metric::Euclidean)
+    }
+
     /// The ids of some rows, without reading any vector.
     pub fn ids(&self, rows: Range<u64>) -> Result<Vec<u64>, TableError> {
         let mut ids = Vec::with_capacity((rows.end - rows.start) as usize);
