@@ -154,7 +154,7 @@ def _answer(context: Context, entry: Entry, is_wanted: Callable[[], bool]) -> di
     return dataclasses.asdict(verdict) | {"timings": spread.timings()}
 
 
-def _check(context: Context, job: str, effort, spread: Callable, is_over: threading.Event):
+def _check(context: Context, job: str, effort, spread, is_over: threading.Event):
     """Runs every check, and sets `is_over` once the outcome is known.
 
     The join has many short passes, and brute force fills its waits. The passes that lead up to brute force go first, so
@@ -170,7 +170,10 @@ def _check(context: Context, job: str, effort, spread: Callable, is_over: thread
         return check_job(context.etcd, job, effort, spread, _SPAN_ROWS_MAX)
     with ThreadPoolExecutor(1, "verifier's join") as pool:
         links = pool.submit(_check_links, context, job, spread)
+        links.add_done_callback(lambda _: spread.has_dealt.set())
         try:
+            # The join is the longer series, so every worker begins with a share of it.
+            spread.has_dealt.wait()
             verdict = check_job(context.etcd, job, effort, around_the_join, _SPAN_ROWS_MAX)
             links.result()
             check_kept_ids(context.etcd, job, spread)

@@ -145,6 +145,8 @@ class OnWorkers:
         #: Guards all of the above, and the passes' own state.
         self._lock = threading.Lock()
         self._timings: list[str] = []
+        #: Set once the first pass has been offered to the workers.
+        self.has_dealt = threading.Event()
 
     def __call__(self, function: Callable, pieces: Sequence, *arguments, turn: Turn = Turn.USUAL) -> Iterator:
         """Yields `function(piece, *arguments)` for each piece in turn, or raises what that found wrong.
@@ -185,6 +187,7 @@ class OnWorkers:
                 self._show(TITLES[shown.function], len(shown.answers), len(shown.pieces))
                 self._deal_all()
                 replies = list(work.calls)
+            self.has_dealt.set()
             done = _wait_briefly(replies)
             with self._lock:
                 self._collect(work, done)
