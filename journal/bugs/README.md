@@ -255,3 +255,4 @@ Earlier bugs share two entries: [those that the first fault tests found](first-f
 - [The store's tests ran at idle priority, and took a starved peer for a dead one](store-tests-starved.md)
 - [A shard without its repeats could lie in one rack](stand-ins-in-one-rack.md)
 - [A drained node could be given a job's input](stand-in-on-a-drained-node.md)
+- [A whole copyset sent its results to the coordinator's node](second-copies-piled-on-the-coordinator.md)
