@@ -19,7 +19,6 @@ use super::rule::Rule;
 use super::tuning;
 use crate::light::load_copy;
 use crate::radius::{FINAL, length};
-use crate::ragged::Ragged;
 use crate::region::{Segment, prefetch};
 
 /// The most hubs that are searched for before any radius has shrunk. Each may match every local point.
@@ -166,11 +165,24 @@ pub struct Receiver<'a> {
     rank_tables: Mutex<Vec<Vec<bool>>>,
 }
 
-/// What the searches found for some remote points, in order: positions, and squared distances.
-#[derive(Default)]
+/// What one round of searches found: positions, and squared distances.
 struct Searched {
-    extents: Vec<Extent>,
-    matches: Ragged<(u32, f64)>,
+    joined: Matches,
+    /// The searches that had too many matches and were made again, ascending, each with what it found then.
+    repeated: Vec<(usize, Extent, Vec<u32>, Vec<f64>)>,
+}
+
+impl Searched {
+    #[inline]
+    fn row(&self, search: usize) -> (Extent, &[u32], &[f64]) {
+        if let Some((positions, squared)) = self.joined.row(search) {
+            return (Extent::All, positions, squared);
+        }
+        match self.repeated.binary_search_by_key(&search, |row| row.0).map(|at| &self.repeated[at]) {
+            Ok((_, extent, positions, squared)) => (*extent, positions, squared),
+            Err(_) => (Extent::Unknown, &[], &[]),
+        }
+    }
 }
 
 impl<'a> Receiver<'a> {
@@ -243,16 +255,16 @@ impl<'a> Receiver<'a> {
                 }
                 Result::Ok(())
             })?;
-            let searched = self.search(&Vec::from_iter(found.iter().map(|(slice, _)| slice)))?;
-            found.par_iter_mut().zip(searched).try_for_each(|((slice, out), searched)| {
-                let needs_ranks = self.has_leads(slice)
-                    || (0..searched.extents.len()).any(|at| !searched.matches.row(at).is_empty());
+            let (searched, rows) = self.search(&Vec::from_iter(found.iter().map(|(slice, _)| slice)))?;
+            found.par_iter_mut().zip(rows).try_for_each(|((slice, out), rows)| {
+                let needs_ranks =
+                    self.has_leads(slice) || rows.iter().any(|&row| !searched.row(row).1.is_empty());
                 let (block, mut outranking) = (slice.block, slice.outranking.take());
                 if needs_ranks && outranking.is_none() {
                     outranking = Some(self.outranking(block)?);
                 }
                 self.with_ranks(outranking.as_deref().filter(|_| needs_ranks).unwrap_or_default(), |ranks| {
-                    self.filter(slice, &searched, ranks, |finding| out.add(self, block, finding));
+                    self.filter(slice, (&searched, &rows), ranks, |finding| out.add(self, block, finding));
                 });
                 slice.outranking = outranking.filter(|_| !slice.is_last());
                 Result::Ok(())
@@ -361,8 +373,8 @@ impl<'a> Receiver<'a> {
     }
 
     /// Searches the index for all the points that have no stored candidates. They go together, since a search is
-    /// faster for each query the more of them lie near each other.
-    fn search(&self, slices: &[&Slice]) -> Result<Vec<Searched>> {
+    /// faster for each query the more of them lie near each other. Also returns the rows of each slice's searches.
+    fn search(&self, slices: &[&Slice]) -> Result<(Searched, Vec<Vec<usize>>)> {
         let (context, index, k) = (self.segment.context, &*self.index, self.k());
         let (dim, count) = (context.spec.dim, slices.iter().map(|slice| slice.searches).sum::<usize>());
         let (mut queries, mut balls) = (Vec::with_capacity(count * dim), Vec::with_capacity(count));
@@ -411,57 +423,46 @@ impl<'a> Receiver<'a> {
         let reverse = Vec::from_iter(overflowed.iter().map(|&at| Ball { radius: -1.0, ..balls[at] }));
         let reverse = join(&queries, &reverse, &[])?;
 
-        let collect = |rows: Vec<usize>| {
-            let mut searched = Searched::default();
-            for at in rows {
-                let Ok(at) = overflowed.binary_search(&at) else {
-                    searched.extents.push(if joined.row(at).is_some() {
-                        Extent::All
-                    } else {
-                        Extent::Unknown
-                    });
-                    searched.matches.push(pairs(joined.row(at).unwrap_or_default()));
-                    continue;
-                };
-                let forward =
-                    pairs(nearest.row(at)).filter(|pair| index.points().is_first_copy(pair.0 as usize));
-                let mut both = Vec::from_iter(forward.chain(reverse.row(at).into_iter().flat_map(pairs)));
-                both.sort_unstable_by_key(|pair| pair.0);
-                both.dedup_by_key(|pair| pair.0);
-                searched.extents.push(if reverse.row(at).is_some() {
-                    Extent::Nearest { horizon: nearest.row(at).1.last().copied().unwrap_or(0.0) }
-                } else {
-                    Extent::Unknown
-                });
-                searched.matches.push(both);
-            }
-            searched
+        let both_ways = |(at, search): (usize, usize)| {
+            let forward = pairs(nearest.row(at)).filter(|pair| index.points().is_first_copy(pair.0 as usize));
+            let mut both = Vec::from_iter(forward.chain(reverse.row(at).into_iter().flat_map(pairs)));
+            both.sort_unstable_by_key(|pair| pair.0);
+            both.dedup_by_key(|pair| pair.0);
+            let extent = match reverse.row(at) {
+                Some(_) => Extent::Nearest { horizon: nearest.row(at).1.last().copied().unwrap_or(0.0) },
+                None => Extent::Unknown,
+            };
+            let (positions, squared) = both.into_iter().unzip();
+            (search, extent, positions, squared)
         };
-        Ok(rows.into_par_iter().map(collect).collect())
+        let repeated = overflowed.into_par_iter().enumerate().map(both_ways).collect();
+        Ok((Searched { joined, repeated }, rows))
     }
 
     /// Tests each point's candidates, stored or just found, against what is now known of it.
-    fn filter(&self, slice: &mut Slice, searched: &Searched, ranks: &[bool], mut each: impl FnMut(Finding)) {
+    fn filter(
+        &self,
+        slice: &mut Slice,
+        (searched, mut rows): (&Searched, &[usize]),
+        ranks: &[bool],
+        mut each: impl FnMut(Finding),
+    ) {
         let (Block { rule, incoming, .. }, dim) = (slice.block, self.segment.context.spec.dim);
-        let (mut candidates, mut squared, mut searches, radii) = (Vec::new(), Vec::new(), 0.., self.radii());
-        let (has_leads, mut found) = (self.has_leads(slice), Vec::new());
+        let (mut candidates, mut squared, radii) = (Vec::new(), Vec::new(), self.radii());
+        let has_leads = self.has_leads(slice);
         for at in slice.points.clone() {
             self.prefetch(slice, (at + PREFETCH_POINTS).min(slice.points.end - 1));
-            squared.clear();
-            let (positions, extent, ranks) = match slice.stored(at) {
+            let ((extent, positions, squared), ranks) = match slice.stored(at) {
                 Some(positions) => {
-                    let vector = &incoming.coords[at * dim..][..dim];
-                    self.index.squared_distances(vector, positions, &mut squared);
-                    (positions, Extent::All, if has_leads { ranks } else { &[] })
+                    squared.clear();
+                    self.index.squared_distances(
+                        &incoming.coords[at * dim..][..dim],
+                        positions,
+                        &mut squared,
+                    );
+                    ((Extent::All, positions, &squared[..]), if has_leads { ranks } else { &[] })
                 }
-                None => {
-                    let search = searches.next().expect("the range has no end");
-                    let pairs = searched.matches.row(search);
-                    found.clear();
-                    found.extend(pairs.iter().map(|pair| pair.0));
-                    squared.extend(pairs.iter().map(|pair| pair.1));
-                    (&found[..], searched.extents[search], ranks)
-                }
+                None => (searched.row(*rows.split_off_first().expect("each search has a row")), ranks),
             };
             let point = incoming.points[at];
             let Ball { radius, error, .. } = ball(&point, *rule, dim);
@@ -471,7 +472,7 @@ impl<'a> Receiver<'a> {
             }
             // Which pairs pass is as good as random, so no branch depends on it.
             let mut count = 0;
-            for (position, squared) in pairs((positions, &squared)) {
+            for (position, squared) in pairs((positions, squared)) {
                 let is_within =
                     |radius: f64| (radius > 0.0) & (squared.sqrt() <= (radius + slack) * ROUND_UP);
                 let is_forward = is_within(radius);
