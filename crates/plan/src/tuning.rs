@@ -141,7 +141,7 @@ pub const SEARCHED_RADII: f64 = 2.4;
 /// The coarsest sketch's typical error is between half of this share of its radius and all of it.
 pub const SKETCH_ERROR_MAX: f64 = 0.22;
 /// The same for a sketch of the mean size. Those near a border are finer (`journal/designs/sketch-precision.md`).
-pub const SKETCH_ERROR_USUAL: f64 = 0.095;
+pub const SKETCH_ERROR_USUAL: f64 = 0.09;
 /// The bytes of sketches that are coded along a spanning tree, as a share of those in any other order (`journal/designs/spanning-trees.md`).
 pub const SKETCH_TREE_SHARE: f64 = 0.95;
 /// The longest support radius follows this quantile of the radii near its border. At 0.9 the exchange sends 4% more.

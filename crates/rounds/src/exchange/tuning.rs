@@ -19,7 +19,7 @@ pub const SUPPORT_RADIUS_SHARES: [f64; 8] = [1.0, 0.92, 0.84, 0.76, 0.68, 0.58, 
 /// A sketch with a small gap almost surely survives, so none of its bits is wasted, and they shorten a long search.
 /// One with a gap over 0.8 seldom does. `journal/designs/sketch-precision.md` has the counts.
 pub fn sketch_error(gap: f64) -> f64 {
-    (0.026 + 0.28 * gap * gap * gap).min(SKETCH_ERROR_MAX)
+    (0.013 + 0.28 * gap * gap * gap).min(SKETCH_ERROR_MAX)
 }
 
 /// What each nearer border adds to the gap of a sketch that meets all of its receiver's points. The space beyond that border is a third region's.
