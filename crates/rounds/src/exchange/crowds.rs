@@ -78,7 +78,8 @@ impl<T: Copy + Ord> Least<T> {
     pub fn offer(&mut self, at: usize, count: usize, values: impl Iterator<Item = T>) {
         self.rows.resize_with(self.rows.len().max(at + 1), Box::default);
         self.offered.clear();
-        self.offered.extend(values);
+        // The values come from nested iterators, for which this is much faster than `extend`.
+        values.for_each(|value| self.offered.push(value));
         if !self.offered.is_empty() {
             self.offered.extend_from_slice(&self.rows[at]);
             self.offered.sort_unstable();

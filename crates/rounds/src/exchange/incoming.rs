@@ -1,7 +1,7 @@
 //! Another region's points at their receiver, and their form between its tasks.
 //!
 //! A helper with a whole copy must hand them back, and that counts as replication, so their vectors are stored as tightly as
-//! they can be. A job that has scouts keeps them at home, in a form that is several times quicker.
+//! they can be. A job that has scouts, or only one worker, keeps them at home, in a form that is several times quicker.
 
 use kestrel_codec::{
     Grid, pack, read_ids, read_lists, read_numbers, read_sketches, unpack, write_ids, write_lists,
@@ -9,6 +9,7 @@ use kestrel_codec::{
 };
 use kestrel_search::{Index, Points};
 use kestrel_task::messages::{CandidateLists, ExpectedDistances, Identities, RemotePoint, RemotePoints};
+use kestrel_task::{JobSpec, Layout};
 
 use super::stash::{stash, unstash};
 use crate::ragged::Ragged;
@@ -88,6 +89,11 @@ impl Shortlists {
     }
 }
 
+/// Whether the sketches that wait for a later pass are stored in a quick code, and not a short one. That is so where no other node runs `match`.
+fn is_stashed(spec: &JobSpec, layout: Layout) -> bool {
+    layout.has_scouts() || spec.workers == 1
+}
+
 impl Incoming {
     /// The candidates of the point `at` in one segment, unless it must be searched for there.
     #[inline]
@@ -131,7 +137,7 @@ impl Incoming {
     pub fn store(self, Segment { context, layout, .. }: Segment) -> RemotePoints {
         let dim = context.spec.dim;
         let write = |(run, coords): (&[RemotePoint], _)| match run[0].grid {
-            Some(exponent) if layout.has_scouts() => stash(dim, exponent, coords),
+            Some(exponent) if is_stashed(context.spec, layout) => stash(dim, exponent, coords),
             grid => write_vectors(dim, grid, coords),
         };
         let vectors = self.runs(dim).map(write).collect();
@@ -165,7 +171,7 @@ impl Incoming {
             self.coords.resize(start + run.len() * dim, 0.0);
             let (bytes, coords) = (vectors.next()?, &mut self.coords[start..]);
             match run[0].grid {
-                Some(exponent) if layout.has_scouts() => unstash(bytes, dim, exponent, coords)?,
+                Some(exponent) if is_stashed(context.spec, layout) => unstash(bytes, dim, exponent, coords)?,
                 grid => read_vectors(bytes, dim, grid, coords)?,
             }
         }
