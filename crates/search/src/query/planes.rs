@@ -338,3 +338,56 @@ impl Planes {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::index::matrix;
+    use crate::layout::{GROUP, LEAF};
+    use crate::simd::{halves, with_simd};
+    use crate::{Index, Kernel, Points};
+
+    /// How far each point lies behind a front that it alone makes, along the direction in which its bytes were rounded.
+    fn depths_behind_fronts<S: Simd>(simd: S, index: &Index) -> Vec<f32> {
+        let tiles = index.patches[0].tiles(simd, matrix(index.points()));
+        let rounding = |at: usize, half: usize, steps: i32| {
+            let byte = |offset: i32| {
+                let word = simd.splat_int(pair(steps + offset, steps + offset));
+                halves(tiles.byte_frame(0).coarsen(simd, at, word, &mut Ints::default()).0[0])[half]
+            };
+            let room = |sign: i32| (1..).find(|offset| byte(sign * offset) != byte(0)).unwrap();
+            room(1) - room(-1)
+        };
+        let mut planes = Planes::default();
+        planes.enter(simd, &Probes::new(index.points().dim), tiles.width);
+        let depth = |point: usize| {
+            let words = tiles.tile(point / LANES).words().iter();
+            let image = Vec::from_iter(words.map(|word| halves(word.0[point % LANES]).map(|half| half / -2)));
+            for (at, &[low, high]) in image.iter().enumerate() {
+                planes.directions[at] = simd.splat_int(pair(rounding(at, 0, low), rounding(at, 1, high)));
+            }
+            let mut mask = GroupMask::default();
+            mask.as_flattened_mut()[point / LANES] = 1 << (point % LANES);
+            planes.load::<S, true>(simd, tiles, 0, (&[Floats::default(); GROUP / LANES], 0.0), &mask);
+            planes.shorten(simd);
+            planes.find_fronts::<S, true>(simd, tiles, 0, 1, |_| point / LEAF..point / LEAF + 1);
+            let direction = planes.directions.iter().flat_map(|word| halves(word.0[0]));
+            let product: i32 = direction.zip(image.as_flattened()).map(|(u, p)| u * p).sum();
+            product as f32 * planes.plane(0).scale - planes.plane(0).front
+        };
+        (0..GROUP).map(depth).collect()
+    }
+
+    /// The upper limit shows that the test has no slack in which a wrong margin could hide.
+    #[test]
+    fn a_front_lies_just_before_the_point_that_rounds_farthest_from_it() {
+        let coords = Vec::from_iter((0..1024 * 24).map(|at| f64::from(at).powi(3).sin() as f32));
+        let points = Points { dim: 24, ids: Vec::from_iter(0..1024), coords };
+        for kernel in Kernel::available() {
+            let index = Index::build_with(points.clone(), kernel, &|| false).unwrap();
+            let depths = with_simd!(kernel, simd => depths_behind_fronts(simd, &index));
+            let least = depths.into_iter().fold(f32::INFINITY, f32::min);
+            assert!(0.0 < least && least < 5.0, "{kernel:?}: {least} steps");
+        }
+    }
+}
