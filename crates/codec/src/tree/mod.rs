@@ -78,8 +78,9 @@ impl Walk {
 
 impl Tree {
     /// Whether so many rows are worth a tree. Wider rows would gain no more bits each, which is little of their size.
+    /// Fewer would all be joined twice, by a distance that they tell poorly.
     pub fn suits(dim: usize, rows: usize) -> bool {
-        dim <= BAND && rows >= 2 * LANES
+        dim <= BAND && rows >= TRIAL_ROWS
     }
 
     /// Arranges and encodes rows that it [`suits`](Self::suits). Returns their bytes, their tree, and their numbers in its order.

@@ -7,6 +7,7 @@ use std::collections::BTreeMap;
 
 use kestrel_partition::{Plan, RemoteQuery};
 use kestrel_search::Points;
+use kestrel_search::simd::{LANES, widely};
 use kestrel_task::Result;
 use kestrel_task::messages::{OWN_PROFILES, Offer, PROFILES, Profile, RegionSample, Rules};
 use rayon::prelude::*;
@@ -117,11 +118,12 @@ pub fn leads(region: u32, other: u32) -> bool {
 
 /// The rule that sends the fewest points across each of this region's borders. The other region finds the same.
 pub fn agree(context: Context) -> Result<Rules> {
+    let choose = |all: &[Offer]| usual_rule(&all[leanest(all)]);
     let rule = |(region, other): (u32, Profile)| {
         let rule =
             OWN_PROFILES.read_one(context.files, region)?.map(|own| match leads(context.index, region) {
-                true => usual_rule(&offers(&own, &other)[0]),
-                false => usual_rule(&offers(&other, &own)[0]).reversed(),
+                true => choose(&all_offers(&own, &other)),
+                false => choose(&all_offers(&other, &own)).reversed(),
             });
         Ok(rule.filter(|rule| rule.has_support()).map(|rule| (region, rule.lengths(), rule.is_thin)))
     };
@@ -140,9 +142,8 @@ pub fn traffic(offer: &Offer, is_thin: bool) -> f32 {
     tuning::THIN_SKETCH_PRICE * offer.sketches[usize::from(!is_thin)] + offer.sketches[usize::from(is_thin)]
 }
 
-/// The rules, as the region of `own` sees them, that are the cheapest at some price for the one way against the
-/// other. The one with the least [`traffic`] comes first.
-pub fn offers(own: &Profile, other: &Profile) -> Vec<Offer> {
+/// Every rule that is tried, as the region of `own` sees it.
+fn all_offers(own: &Profile, other: &Profile) -> Vec<Offer> {
     let (own_costs, other_costs) = (Costs::of(own), Costs::of(other));
     let rules = tuning::SUPPORT_RADIUS_SHARES.into_iter().flat_map(|share| {
         let radius = share * own.radius_max.min(other.radius_max);
@@ -152,17 +153,36 @@ pub fn offers(own: &Profile, other: &Profile) -> Vec<Offer> {
         let one_way = [[f64::MAX, 0.0], [0.0, f64::MAX]];
         depths.chain(one_way).map(move |[own, other]| Rule::new([radius, own, other], false))
     });
-    let offer = |rule: Rule| Offer {
-        rule: rule.lengths(),
-        sketches: [own_costs.sent(rule) as f32, other_costs.sent(rule.reversed()) as f32],
-    };
-    let all = Vec::from_iter(std::iter::once(Rule::default()).chain(rules).map(offer));
+    let unpriced = |rule: Rule| Offer { rule: rule.lengths(), sketches: [0.0; 2] };
+    let mut all = vec![unpriced(Rule::default())];
+    rules.for_each(|rule| all.push(unpriced(rule)));
+    widely(
+        #[inline(always)]
+        || {
+            for offer in &mut all {
+                let rule = Rule::new(offer.rule, false);
+                offer.sketches = [own_costs.sent(rule) as f32, other_costs.sent(rule.reversed()) as f32];
+            }
+        },
+    );
+    all
+}
+
+/// The place of the offer with the least [`traffic`].
+fn leanest(all: &[Offer]) -> usize {
+    let usual_traffic = |&at: &usize| traffic(&all[at], usual_rule(&all[at]).is_thin).to_bits();
+    (0..all.len()).min_by_key(usual_traffic).expect("there are rules")
+}
+
+/// The rules, as the region of `own` sees them, that are the cheapest at some price for the one way against the
+/// other. The one with the least [`traffic`] comes first.
+pub fn offers(own: &Profile, other: &Profile) -> Vec<Offer> {
+    let all = all_offers(own, other);
     let cheapest = |price: f32| {
         let cost = |&at: &usize| (price * all[at].sketches[0] + all[at].sketches[1]).to_bits();
         (0..all.len()).min_by_key(cost).expect("there are rules")
     };
-    let usual_traffic = |&at: &usize| traffic(&all[at], usual_rule(&all[at]).is_thin).to_bits();
-    let mut chosen = Vec::from_iter((0..all.len()).min_by_key(usual_traffic));
+    let mut chosen = vec![leanest(&all)];
     for at in tuning::PRICE_RATIOS.into_iter().flat_map(|ratio| [ratio, 1.0 / ratio]).map(cheapest) {
         chosen.extend(Some(at).filter(|at| !chosen.contains(at)));
     }
@@ -184,11 +204,14 @@ impl Costs {
             .points
             .iter()
             .map(|&(depth, bound, radius)| (i16::from(depth), i16::from(bound), i16::from(radius)));
-        let (depths, bounds, radii) = points.collect();
+        // Points that no rule sends fill the last vector, which spares a loop over the rest.
+        let padded = points.chain(std::iter::repeat((0, i16::MAX, 0)));
+        let (depths, bounds, radii) = padded.take(profile.points.len().next_multiple_of(LANES)).collect();
         Self { scale: UNITS / profile.radius_max, weight: profile.weight.into(), depths, bounds, radii }
     }
 
     /// About how many points [`Rule::bound_max`] would send.
+    #[inline(always)]
     fn sent(&self, rule: Rule) -> f64 {
         let [radius_max, own, other] =
             rule.lengths().map(|length| (length * self.scale).round().min(1000.0) as i16);
@@ -199,7 +222,10 @@ impl Costs {
                 (bound <= radius) & (radius > 0) & ((radius > radius_max) | (depth + other <= radius));
             u16::from(is_support | is_query)
         };
-        f64::from(self.depths.iter().zip(&self.bounds).zip(&self.radii).map(is_sent).sum::<u16>())
-            * self.weight
+        let mut count = 0;
+        for point in self.depths.iter().zip(&self.bounds).zip(&self.radii) {
+            count += is_sent(point);
+        }
+        f64::from(count) * self.weight
     }
 }

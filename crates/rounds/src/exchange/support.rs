@@ -54,8 +54,6 @@ pub fn send_support(context: Context) -> Result<TaskOutput> {
 
     let separators = plan.separators(home);
     let crossings = find_crossings(segment, &plan, index.points(), &radii, &borders, &separators)?;
-    // A region that is being rebuilt first wants only its ranks and radii, and coding takes most of the time.
-    let is_coded = files.wants(SUPPORT.kind) || files.wants(SENT.kind);
     let write = |(region, (crossings, &rule)): (usize, (Vec<Crossing>, &Rule))| {
         let region = region as u32;
         let parts = rules.parts.get(region as usize).cloned().unwrap_or(0..layout.parts);
@@ -65,7 +63,7 @@ pub fn send_support(context: Context) -> Result<TaskOutput> {
         let keys = turns.map(|part| segment.peer_in(region) * layout.parts + part);
         let border = Border::new(rule, &separators[region as usize]);
         let write = |crossings| write_support(segment, index.points(), crossings, &border);
-        let mut blocks = Vec::from_iter(keys.zip(crossings.chunks(size).filter(|_| is_coded).map(write)));
+        let mut blocks = Vec::from_iter(keys.zip(crossings.chunks(size).map(write)));
         blocks.sort_by_key(|block| block.0);
         (blocks, rule.has_support().then(|| (lane_key(lane, region), write_ranks(&crossings, rule))))
     };
