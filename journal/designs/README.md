@@ -49,6 +49,7 @@ Each entry records one decision: the problem, the options with their numbers, th
 | [planes-for-groups](planes-for-groups.md) | Where can the join lose more of its time? | Planes for whole groups, and k-means leaves: 0.6 of the time in a large region. | Yes. |
 | [screen](screen.md) | What is left to save on AVX2? | A first test on fewer coordinates, which sets its own width: a tenth to a seventh of the join. | Yes. |
 | [compact-blocks](compact-blocks.md) | Can a join test fewer pairs? | Sorted queries, in blocks that end at gaps: 0.80 to 0.89 of the join, and 0.95 of the home search. | Yes. |
+| [cheaper-sketches](cheaper-sketches.md) | Can `sketch` take half the time? | 0.68 of it, with shorter pieces and no minimum trees. Finer sketches take 6% off `match`. Together they add 0.02 to replication. | Yes. |
 | [wide-product](wide-product.md) | How can wide embeddings be searched fast? | A product of bytes over each pair once, on the leading axes, with reaches that are guessed and then checked. | Yes. |
 | [cheaper-walk](cheaper-walk.md) | Can `sketch` find its crossings in half the time? | Nearly: choose faces without coordinates, prove a wall only where it matters, and read depths off the scores. | Yes. |
 
