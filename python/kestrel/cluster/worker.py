@@ -75,9 +75,9 @@ class NodeWorker(TaskRunner):
         with registry.open_log(f"{node.name}.worker") as file:
             os.dup2(file.fileno(), 2)
         log_to_stderr()
-        self._config, self._node, client = config, node.name, config.store_client()
+        self._config, self._node, self._client = config, node.name, config.store_client()
         self._worker = _native.Worker(
-            str(node.dir), node=node.name, client=client, threads=node.cores, host_cores=host_cores
+            str(node.dir), node=node.name, client=self._client, threads=node.cores, host_cores=host_cores
         )
 
         stretch_max = LEADERS_LEASE_SECONDS_MAX if config.hosts[node.host] in config.control_hosts else None

@@ -18,6 +18,7 @@ from typing import NamedTuple
 
 from kestrel import _native
 from kestrel.errors import JobFailedError
+from kestrel.runtime import introductions
 from kestrel.runtime.failure_detector import FailureDetector, LiveNode
 from kestrel.runtime.member import RECEIPT_PREFIX, Member
 
@@ -114,6 +115,9 @@ class Driver:
         self._adopted: dict[int, object] = {}
         #: By name and incarnation, when the nodes that have given notice will go.
         self._deadlines: dict[tuple[str, int], float] = {}
+        self._should_introduce = not setup["plan_only"] and introductions.is_worthwhile(
+            self._spec["workers"], self._spec["points"]
+        )
         self._verdicts: list[tuple[str, str, bool]] = []
         self._poll_at = self.now() + _POLL_SECONDS
         #: The schedule's last action, if that was to commit or to fail.
@@ -241,6 +245,11 @@ class Driver:
         self._actors.update(dict.fromkeys(attempts, actor))
         reply = actor.run.remote(f"{_native.TASK_FORMAT}\n{assignments}").future()
         reply.add_done_callback(partial(self._on_reply, attempts))
+        if self._should_introduce and introductions.is_the_plan(assignments):
+            self._should_introduce = False
+            self.in_background(
+                partial(introductions.introduce, self._live_nodes, self._excluded.tasks | {node})
+            )
 
     def _on_reply(self, attempts: list[int], reply: Future) -> None:
         for attempt in attempts:

@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import os
+import threading
 import time
 
 import ray
@@ -15,12 +16,16 @@ CALLS_MAX = 4
 TRIM_SECONDS = 1.0
 #: A worker with less keeps no freed memory, since that could fill it between two trims.
 _AMPLE_BYTES = 640 << 20
+#: How many connections are opened at once ahead of their use, and how long each may take. Both are as in a shuffle.
+_CONNECTIONS_AT_ONCE, _CONNECTION_SECONDS = 16, 4.0
 
 
 class TaskRunner:
     """What a schedule's driver calls on a worker of any kind. Its actor needs the concurrency group `control`."""
 
     _worker: _native.Worker
+    #: The one that the worker was given.
+    _client: _native.StoreClient
 
     def _trim(self, memory: int) -> None:
         """Tasks keep freed memory and decoded files for each other, but not once half of the node's is in use."""
@@ -52,6 +57,16 @@ class TaskRunner:
     def collect(self, folder: str, attempt: int) -> str | None:
         """The receipt of one of those, or None while it runs."""
         return self._worker.collect(folder, attempt)
+
+    @ray.method(concurrency_group="control")
+    def connect(self, peers: list[tuple[str, str]]) -> None:
+        """Opens in the background the connections over which tasks will read from these stores."""
+
+        def ping_all() -> None:
+            for first in range(0, len(peers), _CONNECTIONS_AT_ONCE):
+                self._client.ping(peers[first : first + _CONNECTIONS_AT_ONCE], _CONNECTION_SECONDS)
+
+        threading.Thread(target=ping_all, name="connect", daemon=True).start()
 
     @ray.method(concurrency_group="control")
     def lend(self, folder: str, threads: int, time: float) -> None:
