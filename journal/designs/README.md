@@ -114,6 +114,7 @@ Each entry records one decision: the problem, the options with their numbers, th
 | [index-and-radius](index-and-radius.md) | How do a saved index, a radius, small calls and CSV fit in? | Store only the points; bound the join; skip the plan; convert to Parquet. Small calls still lose to the peers. | Yes. |
 | [negative-ids](negative-ids.md) | How can signed ids tie in their own order, at no cost to other jobs? | Files hold their bits, and only a job that has a negative one flips the top bit. | Yes. |
 | [small-calls](small-calls.md) | Why does a search of two points take milliseconds? | Threads and a folder. Keeping the first and deferring the second takes 1,000 × 3 from 5.4 ms to 3.3. | Yes. |
+| [no-index](no-index.md) | What if there are too few points or queries to repay an index? | A float32 product with a proved margin. It is two to five times as fast, and the smallest calls still lose to the peers. | Yes. |
 | [memory](memory.md) | Why did a job take twice its `--memory`? | Freed memory that was kept, columns for wide vectors, and pairs held twice. | Yes. |
 | [changing-inputs](changing-inputs.md) | What if an input changes between two reads? | Each file's version is pinned, and checked after every read. | Yes. |
 

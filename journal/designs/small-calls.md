@@ -23,9 +23,9 @@ These are the medians of six runs of the cases of `make peers`, old and new in t
 Only the first gain is beyond the noise. In three further pairs the second case's CPU time went from 34, 37 and 34 ms to 28, 28 and 33, and a single query's from 1.0, 1.9 and 1.4 to 0.6, 1.0 and 1.1.
 The third ratio is no gain of ours: pykdtree took 3.0 to 7.8 ms here, and 2.2 on four cores earlier.
 
-## What is left
+## What was left
 
-No floor of the hardware prevents the aims. The time goes here:
+No floor of the hardware prevents the aims. Until [such calls stopped building an index](no-index.md), the time went here:
 
 - **1,000 × 3.** A call on 2 points still takes about 2 ms, which is all that the aim allows. The search takes 1.6 ms more, nearly all on one thread, as 1,000 points are one batch.
 - **1,000 × 384.** Building takes 4 ms, nearly all on one thread, and the search 7. The product itself would need 0.8 ms of one core at its measured rate. Pruning and delivering candidates take a fifth of the call.
