@@ -10,6 +10,9 @@ The report names no mirrors. But with 20 racks that take the hosts in turn, thos
 
 **Test.** `no_node_takes_the_results_of_its_whole_copyset_and_one_that_is_kept_from_tasks_takes_none`, in the scheduler's simulation. Before the fix, one node took three results, and the one without a worker took two.
 
+**Afterwards,** in one run on another 400 machines, `finish` took 29 s, and the longest wait for a copy was 5.6. From its start to the last score took 51 s, not 63.
+Its last tasks now spend 11 to 20 s beyond their CPU time, presumably on the network. Some of them may be nodes that took two copies.
+
 **What else we looked at in that report, and left.**
 
 | Suspect | Finding |

@@ -70,7 +70,7 @@ Each entry records one decision: the problem, the options with their numbers, th
 | [chains](chains.md) | Why did a coordinator of one core cost the first two minutes? | It made a call for each shard's task, and nodes waited for it after each part. Tasks now go in chains, and the next part is queued. | Yes. |
 | [etcd-load](etcd-load.md) | On what did etcd's leader use 0.6 of a core? | Idle clients' checks, renewals and probes. They now take 0.24. | Yes. |
 | [verify-at-scale](verify-at-scale.md) | How can `verify` end in 200 s on 400 machines? | A sieve in float32, relays in its join, and small shares. | No: 217 s. |
-| [verify-side-by-side](verify-side-by-side.md) | Why did `verify` take 217 s on 400 machines? | Each pass waited for a few shares. Brute force now fills the join's waits, and the cluster's own hosts are spared. | Not yet timed there. |
+| [verify-side-by-side](verify-side-by-side.md) | Why did `verify` take 217 s on 400 machines? | Each pass waited for a few shares. Brute force now fills the join's waits, and the cluster's own hosts are spared. | Yes: 120 s. |
 | [closing-passes](closing-passes.md) | Where does the time after `match` go? | To uneven second copies and to serial stretches. A silent old connection is now replaced. | Yes. |
 | [owner-stages](owner-stages.md) | Why do the stages after `match` take five times their CPU time? | The slowest machine ends each. They now miss the cache less, and busy nodes take no second copy. | Yes; not yet timed on a cluster. |
 

@@ -40,6 +40,25 @@ No change was timed by itself on separate machines.
 
 A verification of over ten seconds now ends with a line for each pass, so no later run has to be guessed at.
 
+## On 400 machines
+
+**It took 120 s, after a job of 507: 0.24 of its time.** That is one run, at commit 896a8ee, on another set of machines than the 217 s. The calls add up to 71 s for each worker.
+
+| Pass | From and to, s | Calls | Mean call, s | Longest |
+|---|---|---|---|---|
+| Form and digest | 5 to 18 | 734 | 2.5 | 5.6 |
+| The top outliers' lists | 19 to 29 | 510 | 3.4 | 7.6 |
+| The input's ids | 32 to 39 | 404 | 2.2 | 3.7 |
+| Brute force | 40 to 89 | 2,458 | 3.3 | 9.9 |
+| Listing the neighbours | 1 to 36 | 1,310 | 2.0 | 9.1 |
+| The first join: out; in the buckets; back | 36 to 63 | 289 each | 6.1; 5.8; 1.5 | 8.6 |
+| Measuring | 63 to 90 | 1,310 | 3.7 | 8.6 |
+| The second join | 90 to 107 | 289 each | 3.5; 3.8; 1.2 | 6.1 |
+| Ranking; comparing the scores | 107 to 117 | 488 each | 1.2; 2.1 | 4.8 |
+
+A step of a join computes for under a second, and still took up to six. It read its 17 files four at a time, and on those machines the first packet to a peer can be seconds late.
+A step now asks for up to 20 files at once. **That came after this run, and its gain is not measured.**
+
 ## Wrong guesses
 
 - **That square tiles would speed up brute force** ([patch](verify-side-by-side-tiles.patch)). The bare product fell from 8.0 µs to between 4.8 and 6.8. On real queries, the best of 15 shapes took 9.6 for 10.7, which is within the noise.

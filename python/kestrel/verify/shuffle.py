@@ -28,6 +28,8 @@ _BUCKET_POINTS = 1 << 22
 _POINT_BYTES = 100
 #: The most files that one worker or relay offers. Up to this many buckets need no relays, and its square need one level.
 _FAN_OUT_MAX = 40
+#: A step holds all its files in memory anyway, so it asks for many together, and its waits for peers overlap.
+_READS_AT_ONCE = 20
 #: What a worker offers for an id of which it knows nothing. Every real value is greater.
 ELSEWHERE = -1
 #: Before each array in a file, its type and its length. `np.load` is not safe for threads in Python 3.11.
@@ -141,7 +143,7 @@ def receive(scratch: Scratch, ids: np.ndarray, replies: Sequence, digit: Digit) 
 
 def _receive_by(scratch: Scratch, digits: np.ndarray, replies: Sequence) -> np.ndarray:
     values = np.empty(len(digits), np.float32)
-    answers = in_parallel(lambda handle: load(scratch, handle)[0], replies)
+    answers = in_parallel(lambda handle: load(scratch, handle)[0], replies, _READS_AT_ONCE)
     values[np.argsort(digits, kind="stable")] = np.concatenate(list(answers))
     return values
 
@@ -214,7 +216,7 @@ class Bucket:
     def gather(self) -> tuple[np.ndarray, np.ndarray, np.ndarray]:
         """The ids and the values of all its offers, of which a relay may have none, and where each offer ends."""
         nothing = np.zeros(0, np.uint64), np.zeros(0, np.float32)
-        offers = in_parallel(lambda handle: load(self.scratch, handle), self.files)
+        offers = in_parallel(lambda handle: load(self.scratch, handle), self.files, _READS_AT_ONCE)
         ids, values = zip(nothing, *offers, strict=True)
         return np.concatenate(ids), np.concatenate(values), np.cumsum([len(some) for some in ids])
 
