@@ -22,6 +22,9 @@ The schedule took 15%, and pings 11%. On the 400 machines every packet also cost
 
 The changes were not timed apart, since only hundreds of machines show these costs. On one machine, 66 nodes ran 1,000 shards in chains of four, three times with one digest.
 
+**On 400 machines, the first four rows brought the start of `index` from 73 s to 29, and `balance` from 143 s to 82,** with the same digest. That is one run, at commit 896a8ee, which also pings less.
+From 50 to 100 s its cores were 0.74 busy, and the mean gap after a part of `search` was 0.2 s. So the queue can save about 2 s more. The last two rows were not in that run.
+
 **The price of four buckets.** Beyond about 130 million points on nodes of 4 GiB, the early search sees a sample: a ninth of the ids at the full load. A replay of 40 rows is still found 99 times in 100.
 A single repeat is mostly left to the job's own check, which fails the job after some minutes, and always before the commit.
 
@@ -56,6 +59,6 @@ The report has no such fault, but it keeps none from before the loss of that coo
 
 ## What is left
 
-- `plan` computes for 6 s on one core, while all others wait.
+- `sample` still takes 6 s, most of it for a few slow nodes. `plan` computes for 5 to 6 s on one core, while all others wait.
 - Each barrier still costs a call to every node and its reply.
 - The 4 s after the last task go on confirming the result with 400 holders. The client's other 5 s include the snapshot of 400 batches, a call to release each worker, a second look at every holder, and the report. We read that code, but did not time its parts.
