@@ -119,3 +119,5 @@ Six one-core machines can show the constant part, and what idle connections cost
 
 **The question.** Does a coordinator of one core keep up, now that it pings less and sends tasks in batches? Do the workers get more of their cores, and does `verify` take a quarter of the job?
 All three costs grow with the count of real peers, so fewer machines cannot tell.
+
+**A second question, for the same machines.** Every full load so far had seed 2027. What does a fresh seed take, with eight machines destroyed at random moments?
