@@ -46,3 +46,19 @@ An index whose own points make one batch now shares it among threads. That was n
 
 One edit made the compiler keep the product's sums on the stack, and 1,000 × 384 went from 10 ms to 26 on one thread. The loops over the sums are now written out, in a function of their own.
 With AVX2 that search takes 14 to 21 ms, and with the portable kernel 53. NEON has not been timed.
+
+## Against the aims
+
+[The benchmarks](../../docs/benchmarks.md) have the whole of `make peers`. Every large case meets its aim there. **The three small ones are missed, and no floor prevents them.**
+
+| | The peer's time over ours | Aim | What is left |
+|---|---|---|---|
+| 1,000 × 384 | 0.94 | 1 | Each pair is multiplied twice. |
+| 1,000 × 3 | 0.42 | 0.5 | A call on two points takes half of pykdtree's whole time, or more. |
+| 1,000 queries on a built index of 1M × 3 | 0.87 | 1 | Nothing was changed, and no function has over a sixth of the time. Against pykdtree's 2.2 ms on a quieter machine, it was 0.49. |
+
+Faiss was slower for k = 15 than for a large k on the same data, here and in the run before, and we do not know why. One of its three runs on the first sentences was also paused, which spoils that sample.
+Against its best time at any k, those sentences would give 10.1 where the aim is 10, and Fashion-MNIST 7.9 where it is 12.
+
+The cases marked "other" were added as shapes that nothing was tuned to. The two worst were 100 queries against 500k × 96, at 0.09, and 10 against 200k × 256, at 0.22.
+They led to the last two steps above, and now give 1.25 and 0.70, so they are no longer untouched. Of the remaining nine, three lose: 300 × 768, 2,500 × 128, and 10k × 2 in float64.
