@@ -3,7 +3,7 @@
 **The problem.** At the full load `sketch` took 16 CPU seconds at the median, and up to 30. When a machine is lost, all the others wait for that stage to be redone.
 The aim was half the time, for at most 0.03 of replication.
 
-**The outcome.** `sketch` takes **0.68** of its time on `encoder`, so the aim is missed. We *estimate* 0.72 at the full load, where more of the stage is the walk.
+**The outcome.** `sketch` takes **0.68** of its time on `encoder`, so the aim is missed. At the full load its median fell from 16.0 CPU seconds to 11.5, and its longest from 29.5 to 22.4, in one run each.
 With finer sketches as well, replication rose by 0.022 on 3M dense points in 40 regions, which send 4.85 sketches a point, where the full load sends 4.47. On `encoder` it rose by 0.006.
 The forecast rose by as much. No proof or margin changed. [cpu-time](../measurements/cpu-time.md) has the whole job.
 
