@@ -39,6 +39,7 @@ These are in order of time. The first five ran `cards`, with the earlier exchang
 | [promise-check-after-one-format](promise-check-after-one-format.md) | Do the promises hold after the migration and the uncached scrub? | No wrong row and no loss. `status` gave up too soon on a stuck member. | For the commits that it names. |
 | [promise-check-with-racks](promise-check-with-racks.md) | Do the promises hold with racks, three copies and scouts? | No wrong row and no loss. `--if-changed` could skip points, and a lost stand-in failed a job. | For the commits that it names. |
 | [promise-check-with-notice](promise-check-with-notice.md) | Do the promises hold with notice, priorities and resumed jobs? | No wrong row. Two hosts could leave with both copies of a file that was confirmed after their notice, which is mended. | For the commits that it names. |
+| [last-check](last-check.md) | Do the promises hold in the final code, in an upgrade, and with a large cluster's timings? | No wrong row and no lost file. A CSV file that changed could be stored in part, and two releases could share a job. Both are mended. | For the commits that it names. |
 | [earlier-promise-checks](earlier-promise-checks.md) | What did earlier runs of that check find? | Their seeds, faults and counts. | For the commits that it names. |
 | [verdicts-by-promise](verdicts-by-promise.md) | What evidence stands behind each verdict, and does the check catch planted bugs? | The counts for each of 73 promises. All fourteen planted bugs were caught. | For the commits that it names. |
 | [second-reading-of-cones](second-reading-of-cones.md) | Why had two jobs of one seed other digests? | Their processors made other inputs. No lost neighbour was found, and two weakened tests were mended. | For the commits that it names. |
