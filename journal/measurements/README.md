@@ -27,6 +27,7 @@ These are in order of time. The first five ran `cards`, with the earlier exchang
 | [against-7134446](against-7134446.md) | Is `837c534` faster than `7134446`? | 1.6 times as fast on `ledger`, and slower on `cards`. | For the commits that it names. |
 | [against-9dd3fd9](against-9dd3fd9.md) | Does `5478033` take a fifth less CPU time than `9dd3fd9`? | No: a tenth less on `ledger`. `cards` still takes 5 to 16% more than at `7134446`. | For the commits that it names. |
 | [against-08b52fe](against-08b52fe.md) | Did the fixes after `08b52fe` slow the main job? | No: 91 s against 95 at 30M. Another seed shows the full load's failure cheaply. | For the commits that it names. |
+| [lost-racks-and-hosts](lost-racks-and-hosts.md) | What does a lost rack, a notice or a lost host cost at 30M? | A rack took at most 1.05 times the calm time, and 1.31 in the simulated full load. One host of 30 added 4 to 19%. | For the commits that it names. |
 | [cpu-time](cpu-time.md) | Does a job take 0.8 of the CPU time of `08b52fe`? | No: 0.85 to 0.92 on connected data with AVX2, and as long as before on clustered data. | For the commits that it names. |
 | [figures](figures.md) | How do hard data, a huge bot and other libraries compare? | Connected data kept to the limit only on fewer regions. | For the commits that it names. |
 | [cost-of-the-fixes](cost-of-the-fixes.md) | What did the fixes after `6ea3dbd` cost? | `ingest` takes twice as long, and a job no longer. | For the commits that it names. |
