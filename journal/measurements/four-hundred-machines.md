@@ -121,3 +121,7 @@ Six one-core machines can show the constant part, and what idle connections cost
 All three costs grow with the count of real peers, so fewer machines cannot tell.
 
 **A second question, for the same machines.** Every full load so far had seed 2027. What does a fresh seed take, with eight machines destroyed at random moments?
+
+## The fourth 400
+
+**The question.** The sketches have since become finer, and the join has changed. Is the full load's digest the same, does it still keep its limit, and do early connections shorten `index`?
