@@ -57,3 +57,7 @@ The client's part of `outliers`, `explain` and `score` no longer grows with the 
 
 `outliers --by` with `--batch`, `--where` and `--new-since` gained nothing at first. Its filter passed one point in 550, so the search for a cutoff read every score and id.
 Such rare points are now looked up by their ids. At 3M that alone took it from 155 MB to 7.4, and from 418 MiB to 237.
+
+## At 100M points
+
+**The question.** Does each question take under a tenth of the job there, in under 1 GiB on the client? That job's files do not fit on our one machine, so it needs eight of four cores.

@@ -1,7 +1,7 @@
 # The full load on 400 separate machines, with scouts
 
-Each question was written before its machines were borrowed. Every figure is one run, on virtual EPYCs whose speeds differ up to twofold, and whose network takes CPU time.
-The reports are in `runs/`. **Both sets of 400 had AVX-512, and that of 08b52fe only AVX2,** so some of the fall in CPU time is the hardware's.
+Each question was written before its machines were started. Every figure is one run, on virtual EPYCs whose speeds differ up to twofold, and whose network takes CPU time.
+The reports are in `runs/`. **The first three sets of 400 had AVX-512. Only the fourth has AVX2 alone, as that of 08b52fe had.**
 
 ## The first 400
 
@@ -110,7 +110,7 @@ We cancelled a first job, since 08b52fe [cut its regions into 52 segments](../bu
 
 ## The missing fifth of each core
 
-**The question.** In `match`, which moves no bytes, a worker got 0.89 of its core on 100 machines, 0.86 on 128, and 0.82 on 400. Who takes the rest, and how much of it is ours?
+**The question.** In `match`, which moves few bytes, a worker got 0.89 of its core on 100 machines, 0.86 on 128, and 0.82 on 400. Who takes the rest, and how much of it is ours?
 Six one-core machines can show the constant part, and what idle connections cost there.
 
 **The answer** is in [quiet-cores](../designs/quiet-cores.md).
@@ -120,7 +120,29 @@ Six one-core machines can show the constant part, and what idle connections cost
 **The question.** Does a coordinator of one core keep up, now that it pings less and sends tasks in batches? Do the workers get more of their cores, and does `verify` take a quarter of the job?
 All three costs grow with the count of real peers, so fewer machines cannot tell.
 
+**The answer: 508 s at 1.920, through one machine frozen as round three began** (`1200m-400-machines-quiet`, commit 896a8ee, Zen 5). Its digest is `0dfe61a4…`, and `verify` passed it in 120 s, or 0.24 of its time.
+That is **2.0 times the even time** of 252 s, where the aim is 1.7.
+
+| Seconds | Before | What ran |
+|---|---|---|
+| 0 to 29 | 0 to 73 | Round 0 and `route` |
+| 29 to 324 | 73 to 414 | `index` to `match` |
+| 324 to 407 | 414 to 516 | `refine`, the rebuild and `measure` |
+| 407 to 504 | 516 to 628 | The other closing stages |
+
+`outliers` took 43 s and `groups` 11 s, but beside the next 400 ingests and their generators. Together those starved the control hosts: leases ran out, Ray's head moved four times in a minute, and every worker restarted. All the points arrived; each ingest was allowed two retries.
+
 **A second question, for the same machines.** Every full load so far had seed 2027. What does a fresh seed take, with eight machines destroyed at random moments?
+
+**The answer: 806 s at 1.713** (`1200m-400-machines-fresh-seed`, seed 8108). `verify` passed it in 186 s. That is **3.7 times the even time** of 214 s, where the aim is 2.0.
+It began on 398 machines, as two had died unbidden, one of them among the eight drawn. Seven were destroyed, an eighth died unbidden at 755 s, and a ninth lost its links to 17 peers.
+
+| Fault | Cost | State |
+|---|---|---|
+| The machine with broken links lost its region, and so was the least busy. It was given two later lost regions, and failed to fetch each after 38 s. | 80 s | Open. [A patch](four-hundred-machines-broken-links.patch) passes over such a node, and breaks no simulated test. We could not stage the fault, so we left it out. |
+| The last rebuild began only when the one before had ended. Four of its `route` tasks started 37 s late. | 37 s | Open; cause unknown. |
+| After the first loss, in round one, the coordinator took 3 to 5 s to answer. It had moved to a host of etcd, and repair was running. | About 40 s | Open. Queued parts of `search` should hide some of it. |
+| While all were busy, a lost region took up to 100 s to reach `sketch`. | Not known | Open. |
 
 ## The fourth 400
 

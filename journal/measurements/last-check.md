@@ -52,7 +52,7 @@ Every planted bug's patch applies at `648a423`. At `5807da3` the fault check cau
 | `2b3d681`, `0601f9f` | Stricter. |
 | `notice_halves_the_cost_of_a_tenth_of_the_hosts_where_helpers_can_do_least` | **Weaker, and not restored.** The aim was 1.25 times the calm time, and the test allows about 1.3 to 1.7. With four sets of leaving hosts the job took 86 to 96 s against 76 s, so up to 1.26 times. No document promises 1.25. |
 | `b8404d5` | **Weaker.** The simulation's check of memory now lets two `search` parts of one region share a node, because the waiting part is said to hold only their shared index. This check did not measure that. |
-| `test_a_file_that_arrives_during_the_ingest_is_noticed_by_the_next` | Changed by this check, with no second reader. The first ingest must now exit with 3, as promise 16 says, and the next must store every row. |
+| `test_a_file_that_arrives_during_the_ingest_is_noticed_by_the_next` | Changed by this check. The first ingest must now exit with 3, as promise 16 says, and the next must store every row. A second reading found that stricter. |
 
 The changes from `5807da3` to `648a423` to the exchange, its margins, the search without an index, `verify`, chains and the store's pings were read, and no fault was found in them.
 
