@@ -61,3 +61,12 @@ Such rare points are now looked up by their ids. At 3M that alone took it from 1
 ## At 100M points
 
 **The question.** Does each question take under a tenth of the job there, in under 1 GiB on the client? That job's files do not fit on our one machine, so it needs eight of four cores.
+
+**The answer: yes.** These are single runs of the questions in `bench/questions.py`, with seed 4410 in 30 batches, on 32 nodes at commit 888ce7d. The job took 314 s.
+
+| Command | Seconds | Of the job | Client's MiB |
+|---|---|---|---|
+| `outliers --by card_id` | 3.0 | 1.0% | 471 |
+| `groups --members 1 --by card_id` | 13.0 | 4.1% | 718 |
+| `explain` of one card | 1.0 | 0.3% | 215 |
+| `score` of 1,000 points | 6.8 | 2.2% | 421 |

@@ -17,7 +17,7 @@ These are in order of time. The first five ran `cards`, with the earlier exchang
 | [full-load-ledger](full-load-ledger.md) | What does the full load take on connected data? | 1,219 s at a replication of 2.16, which miss the aims. | For `837c534`. |
 | [full-load-balanced](full-load-balanced.md) | What does it take once the borders' rules are balanced? | 543 and 686 s, at 1.91 and 1.94. [even-hosts](../designs/even-hosts.md) has the runs that followed. | For the commits that it names. |
 | [balance-or-forecast](balance-or-forecast.md) | Why did 400 machines send 0.27 more than forecast? | About 0.05 for `balance`, and the rest is the forecast's error. | As an estimate. |
-| [four-hundred-machines](four-hundred-machines.md) | What does the full load take on 400 separate machines, with scouts? | 633 s at 1.88 through one loss, which is 2.4 times the even time. | For the commits and processors that it names. |
+| [four-hundred-machines](four-hundred-machines.md) | What does the full load take on 400 separate machines, with scouts? | 747 s at 1.93 through one loss, which is 1.9 times the even time; 508 s on faster processors. | For the commits and processors that it names. |
 
 ## On one machine
 

@@ -1,7 +1,7 @@
 # The full load on 400 separate machines, with scouts
 
 Each question was written before its machines were started. Every figure is one run, on virtual EPYCs whose speeds differ up to twofold, and whose network takes CPU time.
-The reports are in `runs/`. **The first three sets of 400 had AVX-512. Only the fourth has AVX2 alone, as that of 08b52fe had.**
+The reports are in `runs/`. **The first three sets of 400 had AVX-512. Most of the fourth had only AVX2, as that of 08b52fe did.**
 
 ## The first 400
 
@@ -105,7 +105,7 @@ That is 3.3 times the even time, where the aim is 2.0. `verify` was not run on i
 **The question.** Does 08b52fe give `0dfe61a4…` on the input that gave it to today's code? If not, one of them loses a neighbour at a size that no one machine holds.
 A digest does not depend on the cluster's shape, so 80 hosts of five cores will do, on which 08b52fe is fastest.
 
-**The answer: it does** (`1200m-400-nodes-08b52fe-digest`). So both give the same 1.2 billion rows on the same input. We infer that the recorded `e327dd0d…` came from other bits; that input is gone.
+**The answer: it does** (`1200m-400-nodes-08b52fe-digest`). So both give the same 1.2 billion rows on the same input. We infer that the recorded `e327dd0d…` came from other bits, as one set of machines can mix processors. That input is gone.
 We cancelled a first job, since 08b52fe [cut its regions into 52 segments](../bugs/one-probe-made-segments.md), and fixed the layout for the second: 569 s at 2.10, calm and without scores.
 
 ## The missing fifth of each core
@@ -147,3 +147,17 @@ It began on 398 machines, as two had died unbidden, one of them among the eight 
 ## The fourth 400
 
 **The question.** The sketches have since become finer, and the join has changed. Is the full load's digest the same, does it still keep its limit, and do early connections shorten `index`?
+
+**The answer: 747 s at 1.929, through one machine frozen as round three began** (`1200m-400-machines-avx2`, commit 888ce7d). Its digest is `0dfe61a4…`, and `verify` passed it in 125 s, or 0.17 of its time.
+369 machines had only AVX2, and 31 had AVX-512. So this is the nearest match to the 2,938 s of 08b52fe, which lost eight machines and would have taken about 1,850 s with one.
+It meets the aim of 800 s, but is **1.86 times the even time** of 400 s, where the aim is 1.7. Without scouts it exchanged about 1.75, forecast as 1.73.
+
+| Seconds | What ran |
+|---|---|
+| 0 to 52 | Round 0 and `route` |
+| 52 to 495 | `index` to `match` |
+| 495 to 616 | `refine`, the rebuild and `measure` |
+| 616 to 743 | The other closing stages |
+
+- With early connections, the median `index` waited 0.4 s for its points, against 8.5 s on the faster machines. So this run cannot show what they gain.
+- Reading a step's files at once did not shorten `verify`'s join: its mean calls took 6.6, 7.0, 3.7 and 4.0 s, against 6.1, 5.8, 3.5 and 3.8.
