@@ -159,5 +159,6 @@ It meets the aim of 800 s, but is **1.86 times the even time** of 400 s, where t
 | 495 to 616 | `refine`, the rebuild and `measure` |
 | 616 to 743 | The other closing stages |
 
-- With early connections, the median `index` waited 0.4 s for its points, against 8.5 s on the faster machines. So this run cannot show what they gain.
+- Early connections showed no gain. Three healthy nodes were taken for unreachable in the shuffle, so 282 `index` tasks failed after waiting 8.9 s, and began again with what they had fetched. We have not found why.
+- A second machine was declared dead at 573 s, but went on with its region 3 s later.
 - Reading a step's files at once did not shorten `verify`'s join: its mean calls took 6.6, 7.0, 3.7 and 4.0 s, against 6.1, 5.8, 3.5 and 3.8.
