@@ -77,7 +77,15 @@ class Stored:
 
 
 @pytest.fixture(
-    scope="module", params=["6ea3dbd", "08b52fe", "6ea3dbd on the user's etcd", "6ea3dbd restored"]
+    scope="module",
+    params=[
+        "6ea3dbd",
+        "08b52fe",
+        "91b70f1",
+        "91b70f1 from its backup",
+        "6ea3dbd on the user's etcd",
+        "6ea3dbd restored",
+    ],
 )
 def stored(request, tmp_path_factory):
     release, _, how = request.param.partition(" ")
@@ -91,13 +99,14 @@ def stored(request, tmp_path_factory):
                 own.restore("--skip-hash-check")
             else:
                 stored.make_members()
-            stored.cluster.up()
             if how == "restored":  # The migration is undone, with the files as it has left them.
+                stored.cluster.up()
+                stored.cluster.down()
+            if how in ("restored", "from its backup"):
                 (database := folder / "old/member/snap").mkdir(parents=True)
                 shutil.copy(folder / "etcd.db", database / "db")
-                stored.cluster.down()
                 stored.kestrel("restore", folder / "old", "--overwrite")
-                stored.cluster.up()
+            stored.cluster.up()
             yield stored
         finally:
             _stop([stored.cluster])
@@ -122,7 +131,7 @@ def test_it_opens_whole_and_takes_new_work(stored):
     check_the_unfinished_jobs(stored)
     check_the_orphan(stored)
     check_new_batches_and_jobs(stored)
-    if stored.release == "08b52fe":
+    if stored.release != "6ea3dbd":
         check_that_it_spreads_over_racks(stored)
 
 
