@@ -3,6 +3,7 @@
 import io
 import re
 from collections.abc import Iterable, Mapping
+from typing import TypeVar
 
 import pyarrow as pa
 import pyarrow.compute as pc
@@ -10,11 +11,22 @@ import pyarrow.parquet as pq
 
 from kestrel.errors import InputError
 
+Column = TypeVar("Column", pa.Array, pa.ChunkedArray)
+
 _UNITS = ("s", "ms", "us")
 
 
 def parse_type(name: str) -> pa.DataType | None:
-    """The type that a record calls `name`, if it is a plain one."""
+    """The type that a record calls `name`, if it is a plain one, or a list of such."""
+    if found := re.fullmatch(r"(large_|fixed_size_)?list<(\w+): (.+?)( not null)?>(?:\[(\d+)\])?", name):
+        if (values := parse_type(found[3])) is None:
+            return None
+        item = pa.field(found[2], values, nullable=not found[4])
+        return pa.large_list(item) if found[1] == "large_" else pa.list_(item, int(found[5] or -1))
+    if found := re.fullmatch(r"fixed_size_binary\[(\d+)\]", name):
+        return pa.binary(int(found[1]))
+    if name == str(pa.uuid()):
+        return pa.uuid()
     if found := re.fullmatch(r"(decimal\d+)\((\d+), (-?\d+)\)", name):
         return getattr(pa, found[1])(int(found[2]), int(found[3]))
     if found := re.fullmatch(r"timestamp\[(\w+), tz=(.+)\]", name):
@@ -54,14 +66,36 @@ def widest(batches: Iterable[Mapping[str, str]]) -> dict[str, str]:
 
 
 def schema_in(schema: pa.Schema, types: Mapping[str, str]) -> pa.Schema:
-    """The schema with those of `types` to which its columns might be cast without loss. The values decide."""
+    """The schema with those of `types` that `parse_type` knows. The values decide whether a column can be cast."""
 
     def fitted(field: pa.Field) -> pa.Field:
         kind = parse_type(types.get(field.name, ""))
-        may_fit = kind is not None and (field.type == pa.null() or _family(field.type) == _family(kind))
-        return field.with_type(kind) if may_fit else field
+        return field if kind is None else field.with_type(kind)
 
     return pa.schema(map(fitted, schema))
+
+
+def exact_cast(column: Column, kind: pa.DataType) -> Column | None:
+    """The same values in the type `kind`, or None if that would change any of them.
+
+    A decimal and a float are the same value if the decimal is the shortest that reads as that float64. So 19.99
+    is a float64, but no float32: a reader who widened that would get 19.989999771118164.
+    """
+    if column.type == kind:
+        return column
+    if column.null_count == len(column):
+        nulls = pa.nulls(len(column), kind)
+        return pa.chunked_array([nulls]) if isinstance(column, pa.ChunkedArray) else nulls
+    if _family(column.type) != _family(kind):
+        return None
+    try:
+        if _family(kind) == "list":
+            values, cast = exact_cast(pc.list_flatten(column), kind.value_type), column.cast(kind)
+            return cast if values is not None and _are_same(values, pc.list_flatten(cast)) else None
+        cast = _cast(column, kind)
+        return cast if _are_same(column, _cast(cast, column.type)) else None
+    except pa.ArrowException:
+        return None
 
 
 def _family(kind: pa.DataType) -> object:
@@ -70,6 +104,8 @@ def _family(kind: pa.DataType) -> object:
         return "number"
     if pa.types.is_timestamp(kind):
         return "instant" if kind.tz else "date"
+    if pa.types.is_list(kind) or pa.types.is_large_list(kind) or pa.types.is_fixed_size_list(kind):
+        return "list"
     tests = {"date": pa.types.is_date, "time": pa.types.is_time, "duration": pa.types.is_duration}
     return next((name for name, test in tests.items() if test(kind)), str(kind))
 
@@ -79,12 +115,7 @@ def piece_in(piece: pa.Table, types: Mapping[str, str], owner: str) -> pa.Table:
     for place, field in enumerate(schema_in(piece.schema, types)):
         if (column := piece.column(place)).type == field.type:
             continue
-        try:
-            cast = _cast(column, field.type)
-            is_whole = column.type == pa.null() or _are_same(column, _cast(cast, column.type))
-        except pa.ArrowException:
-            is_whole = False
-        if not is_whole:
+        if (cast := exact_cast(column, field.type)) is None:
             raise InputError(
                 f"column {field.name!r} is {field.type} in {owner}, but {column.type} in this batch, "
                 "with values that the first cannot hold; cast it"
@@ -99,14 +130,28 @@ def file_in(data: bytes, types: Mapping[str, str], owner: str) -> bytes:
     return cast.getvalue()
 
 
-def _cast(column: pa.ChunkedArray, kind: pa.DataType) -> pa.ChunkedArray:
-    """By way of its digits, a decimal becomes the nearest float. Arrow's own cast may miss that by a bit."""
-    by_digits = pa.types.is_decimal(column.type) and pa.types.is_floating(kind)
-    return (column.cast(pa.string()) if by_digits else column).cast(kind)
+def _cast(column: Column, kind: pa.DataType) -> Column:
+    """Arrow's checked cast, but by a way on which it neither rounds in silence nor refuses by the types alone."""
+    source = column.type
+    if pa.types.is_decimal(source) and pa.types.is_floating(kind):
+        steps = [pa.string(), pa.float64()]
+    elif pa.types.is_floating(source) and pa.types.is_decimal(kind):
+        steps = [pa.float64(), pa.string()]
+    elif pa.types.is_integer(source) and pa.types.is_decimal(kind):
+        steps = [pa.string()]
+    elif pa.types.is_integer(source) and pa.types.is_floating(kind):
+        return column.cast(kind, safe=False)  # The cast back shows whether a large integer was rounded.
+    else:
+        steps = []
+    for step in (*steps, kind):
+        column = column.cast(step)
+    return column
 
 
-def _are_same(first: pa.ChunkedArray, second: pa.ChunkedArray) -> bool:
-    differs = pc.not_equal(first, second)
-    if pa.types.is_floating(first.type):
-        differs = pc.and_not(differs, pc.and_(pc.is_nan(first), pc.is_nan(second)))
+def _are_same(first: Column, second: Column) -> bool:
+    if _family(first.type) == "list":
+        return _are_same(pc.list_flatten(first), pc.list_flatten(second))
+    if not pa.types.is_floating(first.type):
+        return first.equals(second)
+    differs = pc.and_not(pc.not_equal(first, second), pc.and_(pc.is_nan(first), pc.is_nan(second)))
     return not pc.any(differs).as_py()
