@@ -20,6 +20,7 @@ from kestrel.cluster.catalog.manifest import (
     Shard,
     Snapshot,
     is_shard,
+    oldest_first,
     pack,
     unpack,
     with_current_copies,
@@ -102,7 +103,7 @@ def pin(dataset: str, job: str, k: int, census: dict, *, is_renewed: bool = Fals
     It is written together with the job's first record, unless it `is_renewed` for a job that gave up its pin.
     It repeats the job's `k`, which would otherwise rest on one record.
     And it has the notes of a `census` of the batches, which would otherwise rest on revisions that have no checksum.
-    A note `only` narrows the input to the batches with those folders.
+    A note `only` narrows the input to the batches with those folders, in that order.
     """
     notes = census | ({"is_renewed": True} if is_renewed else {})
     return [Put(keys.pin(dataset, job), {"k": k} | notes)]
@@ -175,7 +176,7 @@ def snapshot(etcd: Etcd, dataset: str, job: str | None = None) -> Snapshot:
     counted = (batch.folder for at, batch in added if at <= counted_at)
     if (seen := notes.get("batches")) and seen != fingerprint(counted):
         raise damaged_pin(job)
-    if only := notes.get("only"):
+    if only := {folder: place for place, folder in enumerate(notes.get("only", ()))}:
         batches = [batch for batch in batches if batch.folder in only]
     if not batches:
         raise NotFoundError(f"dataset {dataset} has no points; `kestrel ingest {dataset} PATH` adds some")
@@ -187,6 +188,7 @@ def snapshot(etcd: Etcd, dataset: str, job: str | None = None) -> Snapshot:
         shards += [
             Shard(batch.name, batch.folder, f) for f in with_current_copies(files, moved[batch.folder])
         ]
+    batches = sorted(batches, key=lambda batch: only[batch.folder]) if only else oldest_first(batches)
     return Snapshot(dataset, revision, batches, shards, notes.get("k"), is_vouched_for=bool(seen))
 
 

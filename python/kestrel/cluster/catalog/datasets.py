@@ -8,7 +8,7 @@ from dataclasses import dataclass, replace
 from functools import cache
 
 from kestrel.cluster.catalog import catalog, keys, records
-from kestrel.cluster.catalog.manifest import Batch, Manifest, Result, unpack
+from kestrel.cluster.catalog.manifest import Batch, Manifest, Result, oldest_first, unpack
 from kestrel.cluster.errors import Garbled, Inconsistent
 from kestrel.cluster.etcd import (
     Absent,
@@ -136,7 +136,7 @@ def _oldest_first(dataset: str, records: list[Entry]) -> list[Batch]:
     entries = sorted(records, key=lambda entry: entry.created)
     if not entries:
         raise NotFoundError(f"there is no dataset {dataset}; `kestrel datasets` lists them")
-    return [replace(Batch.decode(entry.value), added=entry.created) for entry in entries]
+    return oldest_first(replace(Batch.decode(entry.value), added=entry.created) for entry in entries)
 
 
 @dataclass(frozen=True)

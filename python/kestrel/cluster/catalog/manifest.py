@@ -9,6 +9,7 @@ from typing import NamedTuple, Self
 
 from kestrel.cluster import schema
 from kestrel.cluster.errors import Garbled
+from kestrel.core import batch_order
 from kestrel.core.result_format import ENGINE_ID_TYPE, common_id_type
 from kestrel.errors import KestrelError
 
@@ -190,7 +191,10 @@ class Shard(NamedTuple):
 
 @dataclass(frozen=True)
 class Snapshot:
-    """A dataset at one revision. A shard's index in a job is its position in `shards`."""
+    """A dataset at one revision. A shard's index in a job is its position in `shards`.
+
+    `batches` are oldest first. `shards` are in the order in which their batches were recorded.
+    """
 
     dataset: str
     revision: int
@@ -225,6 +229,11 @@ class Snapshot:
     def points(self) -> int:
         """The number of points in all its batches."""
         return sum(batch.points for batch in self.batches)
+
+
+def oldest_first(recorded: Iterable[Batch]) -> list[Batch]:
+    """Puts batches that are given in the order of their records' revisions in that of `batch_order`."""
+    return batch_order.oldest_first(recorded, lambda batch: batch.name)
 
 
 def sign_conflict(batches: Iterable[tuple[str, str, bool]]) -> str | None:
