@@ -133,6 +133,7 @@ def file_in(data: bytes, types: Mapping[str, str], owner: str) -> bytes:
 def _cast(column: Column, kind: pa.DataType) -> Column:
     """Arrow's checked cast, but by a way on which it neither rounds in silence nor refuses by the types alone."""
     source = column.type
+    steps: list[pa.DataType] = []
     if pa.types.is_decimal(source) and pa.types.is_floating(kind):
         steps = [pa.string(), pa.float64()]
     elif pa.types.is_floating(source) and pa.types.is_decimal(kind):
@@ -141,8 +142,6 @@ def _cast(column: Column, kind: pa.DataType) -> Column:
         steps = [pa.string()]
     elif pa.types.is_integer(source) and pa.types.is_floating(kind):
         return column.cast(kind, safe=False)  # The cast back shows whether a large integer was rounded.
-    else:
-        steps = []
     for step in (*steps, kind):
         column = column.cast(step)
     return column
