@@ -4,6 +4,7 @@ import datetime
 import decimal
 import json
 import os
+import shutil
 import signal
 import struct
 import threading
@@ -135,6 +136,10 @@ def test_deletion_vectors_and_renamed_columns_of_a_delta_table_are_honoured(tmp_
     }
     (log / f"{0:020}.json").write_text("\n".join(json.dumps(dict([each])) for each in actions.items()))
     assert_reads(publish(tmp_path / "t"), set(range(5000)) - set(deleted))
+    (tmp_path / "link").symlink_to("t")
+    shutil.copytree(tmp_path / "t", tmp_path / "t #2")
+    for path in (tmp_path / "link", publish(tmp_path / "t #2")):
+        assert_reads(path, set(range(5000)) - set(deleted))
     later = actions["protocol"] | {name: (*names, "variantShredding") for name, names in features.items()}
     (log / f"{1:020}.json").write_text(json.dumps({"protocol": later}))
     with pytest.raises(errors.InputError, match="deletion vectors beside the feature variantShredding"):

@@ -34,14 +34,16 @@ def is_empty(paths: Sequence[str | os.PathLike[str]]) -> bool:
 def _is_empty(path: str) -> bool:
     from kestrel.io.lake import pinning
 
-    if os.path.isdir(path) and _MARKERS.issuperset(os.listdir(path)):
-        return True
     try:
         files = pinning.pin(path).files
     except pinning.EmptyTable:
         return True
-    except NotFoundError:
-        return store.is_url(path) and bool(store.head(f"{store.locate(path)}/_SUCCESS"))
+    except pinning.NoFiles:
+        url = store.locate(path)
+        if not store.is_url(url):
+            return _MARKERS.issuperset(os.listdir(url))
+        names = {each.url[len(url) + 1 :] for each in store.below(url)} - {""}
+        return "_SUCCESS" in names and names <= _MARKERS
     return not any(listing.matrix_suffix(file.object) or pinning.ParquetRows(file).rows for file in files)
 
 

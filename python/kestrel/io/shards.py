@@ -135,6 +135,7 @@ class PinnedInput:
         self._columns, pinned = pinning.column_names(reading[:2]), list(map(pinning.pin, paths))
         #: The paths, each table's with its snapshot.
         self.names = [each.name for each in pinned]
+        self._paths = pinned
         files = [file for each in pinned for file in each.files]
         listing.refuse_repeats(file.object.url for file in files)
         spark.refuse_named(file.object.url for file in files if not file.columns)
@@ -237,12 +238,9 @@ class PinnedInput:
             return points.shard(0, points.rows)
 
     def require_unchanged(self) -> None:
-        """Raises `InputError` if any file is no longer the version that was pinned."""
-        pinned = [file.object for file in self.files]
-        current = in_parallel(store.head, [each.url for each in pinned], REQUESTS_AT_ONCE)
-        for before, now in zip(pinned, current, strict=True):
-            if before != now:
-                raise before.changed()
+        """Raises `InputError` if a file has changed since it was pinned, or a folder has gained one."""
+        for path in self._paths:
+            path.require_unchanged()
         self.contents.require_unchanged()
 
     def _slices(self, shard: int) -> list[_Slice]:

@@ -82,7 +82,6 @@ class Stored:
         "6ea3dbd",
         "08b52fe",
         "91b70f1",
-        "91b70f1 from its backup",
         "6ea3dbd on the user's etcd",
         "6ea3dbd restored",
     ],

@@ -6,6 +6,7 @@ import collections
 import contextlib
 import json
 import re
+import sys
 import urllib.parse
 from collections.abc import Callable, Iterable
 
@@ -23,6 +24,14 @@ _COMMIT = re.compile(r"/_delta_log/(\d{20})\.json\Z")
 def commits(log: list[store.Object], after: int, last: int) -> list[store.Object]:
     """Those that the log still has of the commits in this range of versions, in order."""
     return [file for file in log if (name := _COMMIT.search(file.url)) and after < int(name[1]) <= last]
+
+
+def last_version(log: list[store.Object]) -> int | None:
+    """That of the log's newest commit or checkpoint. One that is made after the listing is not read, since it could not be checked."""
+    last = max(
+        [latest(log, sys.maxsize), *(int(name[1]) for file in log if (name := _COMMIT.search(file.url)))]
+    )
+    return last if last >= 0 else None
 
 
 def latest(log: list[store.Object], version: int) -> int:

@@ -8,7 +8,7 @@ import os
 import re
 import shutil
 import tempfile
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from pathlib import Path
 from typing import TYPE_CHECKING
 
@@ -46,7 +46,11 @@ def of_inputs(
     from kestrel.io.lake import pinning
 
     pins = [None if _is_plain(path) else pinning.pin(path) for path in paths]
-    listing.refuse_repeats(file.object.url for pinned in filter(None, pins) for file in pinned.files)
+    plain = [os.fspath(path) for path, pinned in zip(paths, pins, strict=True) if not pinned]
+    listing.refuse_repeats(
+        plain + [file.object.url for pinned in filter(None, pins) for file in pinned.files]
+    )
+    checks = [_check_of(pinned) for pinned in pins]
     with tempfile.TemporaryDirectory(prefix=_SPOOL_PREFIX) as spool:
         copies = [
             _copy_input(pinned, columns, keep, Path(spool, str(number))) if pinned else [path]
@@ -60,7 +64,11 @@ def of_inputs(
             return conversion.to_parquet(os.fspath(path), target, columns, [*keep, *leave_out])
 
         try:
-            yield [readable(copy) for each in copies for copy in each]
+            yield [
+                _checked(readable(copy), check)
+                for each, check in zip(copies, checks, strict=True)
+                for copy in each
+            ]
         except (InputError, NotFoundError) as error:
             raise type(error)(naming_originals(str(error))) from None
 
@@ -119,6 +127,27 @@ def _is_plain(path: str | os.PathLike) -> bool:
     if not os.path.exists(text):
         return not re.search(r"[*?\[]", text)
     return not any(os.path.exists(f"{text}/{log}") for log in ("_delta_log", "metadata/version-hint.text"))
+
+
+def _check_of(pinned: PinnedPath | None) -> Callable[[], None] | None:
+    """For plain files in a bucket, whose copies would show no change to them."""
+    if not pinned or pinned.is_table or not store.is_url(pinned.name):
+        return None
+    contents = Contents(file.object for file in pinned.files)
+
+    def require_unchanged() -> None:
+        pinned.require_unchanged()
+        contents.require_unchanged()
+
+    return require_unchanged
+
+
+def _checked(path: str | os.PathLike, check: Callable[[], None] | None) -> str | os.PathLike:
+    """Has whoever opens this copy also `check` its original."""
+    if check:
+        path = path if isinstance(path, conversion.ConvertedFile) else conversion.ConvertedFile(path)
+        path.require_unchanged = check
+    return path
 
 
 def _copy_input(

@@ -10,11 +10,12 @@ import re
 import stat
 from collections.abc import Iterable, Sequence
 from pathlib import Path
+from typing import NamedTuple, Self
 from urllib.parse import unquote
 
 from kestrel.core.parallel import in_parallel
 from kestrel.errors import InputError
-from kestrel.io.lake import logs, spark, store
+from kestrel.io.lake import logs, other_files, spark, store
 
 #: The type of the numbers in each format that only its extension tells.
 RAW_TYPES = {
@@ -32,29 +33,37 @@ SUFFIXES = (".parquet", ".parq", ".pq", *MATRIX_SUFFIXES)
 #: Small requests wait for the store's latency and nothing else, so many can be in flight.
 REQUESTS_AT_ONCE = 32
 
-#: Of the files that count if they begin as Parquet. Under any other name, Parquet may be a draft or a spare copy.
-_OTHER_PARQUET_SUFFIX = re.compile(r"(\.(gz|gzip|snappy|zst|zstd|lz4|br|brotli|c\d{3}))?")
-#: Of the files that are passed over if they are short text with nothing like a row.
-_TEXT_SUFFIX = re.compile(r"(\.(txt|json))?")
-#: Of those that are passed over unless they begin as Parquet or as a matrix.
-_ROWLESS_SUFFIX = re.compile(
-    r"\.(md|rst|html|pdf|png|jpe?g|svg|log|ya?ml|toml|ini|cfg|py|ipynb|sh|sql|crc|md5|sha\d+|ivecs|ibin)"
-)
-_LIKE_ROWS = re.compile(
-    rb"""  \d\.\d[\deE+-]{0,30}[,;|\s]+-?\d+\.\d        # Two fractions in a row.
-         | (^|[\[,;|\t])-?\d+[,;|\t]\ ?-?\d  # Two integers.
-         | ^-?\d+\ +-?\d
-         | \}\s*\n\{ | \A\s*\[\s*\{          # Records of JSON.
-         | [\x00-\x08]                      # Not text at all.
-    """,
-    re.MULTILINE | re.VERBOSE,
-)
-_TEXT_BYTES_MAX = 64 << 10
 _WILDCARD = re.compile(r"[*?\[]")
 
 #: What may be left of a pattern after the segments of a path so far. Without any, nothing below is selected.
 _Glob = frozenset[tuple[str, ...]]
 _EVERYTHING: _Glob = frozenset({()})
+
+
+class Location(NamedTuple):
+    """A file or a folder, whose name is taken letter for letter, and a pattern for the paths below it."""
+
+    root: str
+    glob: _Glob = _EVERYTHING
+
+    @classmethod
+    def parse(cls, path: str | os.PathLike) -> Self:
+        """Only what the user wrote can be a pattern, and brackets are one only if nothing has that very name."""
+        segments = os.fspath(path).split("/")
+        for at, segment in enumerate(segments):
+            if not _WILDCARD.search(segment):
+                continue
+            # A stray folder called `*` must not hide its siblings, so that is a name only if the whole path exists.
+            named = segments if re.search(r"[*?]", segment) else segments[: at + 1]
+            if not _exists(store.locate("/".join(named))):
+                pattern = tuple(each for each in segments[at:] if each not in ("", "."))
+                return cls(store.locate("/".join([*segments[:at], ""]) or "."), frozenset({pattern}))
+        return cls(store.locate(path))
+
+    @property
+    def is_glob(self) -> bool:
+        """Whether it has a pattern."""
+        return self.glob != _EVERYTHING
 
 
 def local_files(paths: Sequence[str | os.PathLike]) -> list[str]:
@@ -64,7 +73,7 @@ def local_files(paths: Sequence[str | os.PathLike]) -> list[str]:
         if not os.path.isdir(path):
             logs.refuse_logs_above([path])
             files.append(path)
-        elif found := search(path):
+        elif found := search(Location(path)):
             files += [each.url for each in found]
         else:
             raise InputError(
@@ -76,12 +85,13 @@ def local_files(paths: Sequence[str | os.PathLike]) -> list[str]:
     return files
 
 
-def search(url: str) -> list[store.Object]:
+def search(location: Location) -> list[store.Object]:
     """The input files that a folder or a glob selects, in the order of their paths."""
-    found, listed = _in_bucket(url) if store.is_url(url) else (_on_disk(url), None)
+    found, listed = _in_bucket(*location) if store.is_url(location.root) else (_on_disk(*location), None)
+    named = [each for each in found if each.url.lower().endswith(SUFFIXES)]
     others = [each for each in found if not each.url.lower().endswith(SUFFIXES)]
-    verdicts = zip(others, in_parallel(_is_input, others, REQUESTS_AT_ONCE), strict=True)
-    rowless = {each for each, is_input in verdicts if not is_input}
+    verdicts = in_parallel(lambda file: other_files.is_input(file, named), others, REQUESTS_AT_ONCE)
+    rowless = {each for each, is_input in zip(others, verdicts, strict=True) if not is_input}
     files = [each for each in found if each not in rowless]
     spark.refuse_uncommitted(files, listed)
     return files
@@ -95,6 +105,14 @@ def refuse_repeats(urls: Iterable[str]) -> None:
         if file in seen:
             raise _read_twice(seen[file], url)
         seen[file] = url
+
+
+def refuse_added(before: Iterable[str], now: Iterable[str]) -> None:
+    """Raises `InputError` if an input has gained a file."""
+    if added := set(now) - set(before):
+        raise InputError(
+            f"{min(added)}: was added to the input while that was in use; start again once nothing writes to it"
+        )
 
 
 def matrix_suffix(file: store.Object) -> str | None:
@@ -112,28 +130,8 @@ def partition_values(url: str) -> dict[str, str | None]:
     return {name: None if value == "__HIVE_DEFAULT_PARTITION__" else unquote(value) for name, value in pairs}
 
 
-def _is_input(file: store.Object) -> bool:
-    """For a file whose name does not say so. Raises `InputError` if it is not, and yet might hold rows."""
-    head, suffix = bytes(store.read(file, 0, _TEXT_BYTES_MAX)), os.path.splitext(file.url)[1].lower()
-    if head.startswith(b"PAR1") and _OTHER_PARQUET_SUFFIX.fullmatch(suffix):
-        return True
-    is_prose = _TEXT_SUFFIX.fullmatch(suffix) and file.size <= len(head) and not _LIKE_ROWS.search(head)
-    if not head.startswith((b"PAR1", b"\x93NUMPY")) and (
-        not head or is_prose or _ROWLESS_SUFFIX.fullmatch(suffix)
-    ):
-        return False
-    raise InputError(
-        f"{file.url} may hold rows, but is not named as Parquet or a matrix; rename or convert it, "
-        "begin its name with _ to leave it out, or choose files with a glob"
-    )
-
-
-def _split(url: str) -> tuple[str, _Glob]:
-    """The folder above any wildcard, and the pattern below it."""
-    if not (wildcard := _WILDCARD.search(url)):
-        return url, _EVERYTHING
-    root = url[: wildcard.start()].rpartition("/")[0]
-    return root or "/", frozenset({tuple(url[len(root) + 1 :].split("/"))})
+def _exists(url: str) -> bool:
+    return bool(store.head(url) or store.below(url)) if store.is_url(url) else os.path.exists(url)
 
 
 def _step(glob: _Glob, name: str) -> _Glob:
@@ -151,12 +149,9 @@ def _step(glob: _Glob, name: str) -> _Glob:
     return _EVERYTHING if () in rests else frozenset(rests)
 
 
-def _in_bucket(url: str) -> tuple[list[store.Object], list[store.Object]]:
-    """The objects that `url` selects, and all that were listed to find them."""
-    root, glob = url, _EVERYTHING
-    if not (objects := store.below(url)) and _WILDCARD.search(url):
-        root, glob = _split(url)
-        objects = store.below(root)
+def _in_bucket(root: str, glob: _Glob) -> tuple[list[store.Object], list[store.Object]]:
+    """The objects that `glob` selects, and all that were listed to find them."""
+    objects = store.below(root)
     names, chosen = {each.url[len(root) + 1 :]: each for each in objects}, {}
     for name in filter(None, names):
         rest = glob
@@ -176,8 +171,7 @@ def _in_bucket(url: str) -> tuple[list[store.Object], list[store.Object]]:
     return [each for each in chosen.values() if each not in markers], objects
 
 
-def _on_disk(path: str) -> list[store.Object]:
-    root, glob = (path, _EVERYTHING) if os.path.isdir(path) else _split(path)
+def _on_disk(root: str, glob: _Glob) -> list[store.Object]:
     try:
         files = _walk(root, glob) if os.path.isdir(root) else []
     except OSError as error:

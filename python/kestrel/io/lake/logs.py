@@ -47,9 +47,8 @@ def refuse_logs(root: str, files: Iterable[str]) -> None:
 
 
 def _tables_proved_by(file: str) -> Iterator[tuple[str, str]]:
-    """A table in a folder that readers skip, because its name starts with `_` or `.`, does no harm."""
     for kind, (folder, proof, _) in _LOGS.items():
-        if found := re.fullmatch(rf"((?:[^_./][^/]*/)*){re.escape(folder)}/{proof}", file):
+        if found := re.fullmatch(rf"((?:[^/]+/)*?){re.escape(folder)}/{proof}", file):
             yield found[1], kind
 
 

@@ -307,7 +307,7 @@ class Output:
             is_whole = (
                 is_kept and not lost and self._is_intact(found, report, [listing[name] for name in sizes])
             )
-            is_void = bool(sizes) and len(lost) == len(sizes)
+            is_void = bool(sizes) and listing.keys().isdisjoint(sizes)
             return Standing(found, report, is_whole, is_void, is_revoked=not (is_kept or lost))
         return None
 

@@ -61,6 +61,10 @@ class EmptyTable(InputError):
     """A snapshot of a table has no files."""
 
 
+class NoFiles(NotFoundError):
+    """A path stands for no input file."""
+
+
 class PinnedPath(NamedTuple):
     """What one path stood for."""
 
@@ -68,6 +72,19 @@ class PinnedPath(NamedTuple):
     name: str
     files: list[PinnedFile]
     is_table: bool = False
+    #: Whether it was a plain folder. A glob stands for what it matched at the start, and a table for its snapshot.
+    is_folder: bool = False
+
+    def require_unchanged(self) -> None:
+        """Raises `InputError` if a file is no longer the version that was pinned, or the folder has gained one."""
+        pinned = [file.object for file in self.files]
+        current = in_parallel(store.head, [each.url for each in pinned], REQUESTS_AT_ONCE)
+        for before, now in zip(pinned, current, strict=True):
+            if before != now:
+                raise before.changed()
+        if self.is_folder:
+            listed = listing.search(listing.Location(self.name))
+            listing.refuse_added((each.url for each in pinned), (each.url for each in listed))
 
 
 def column_names(columns: Sequence[str]) -> list[str]:
@@ -77,16 +94,20 @@ def column_names(columns: Sequence[str]) -> list[str]:
 
 def pin(path: str | os.PathLike) -> PinnedPath:
     """Lists the input files that `path` stands for. Raises `NotFoundError` if there are none."""
-    url = store.locate(path)
-    found = store.head(url)
-    if (not found or url.endswith(".metadata.json")) and (table := tables.snapshot(url)):
-        return _pin_table(table)
-    if found:
-        logs.refuse_logs_above([url])
-    objects = [found] if found else listing.search(url)
-    if not objects:
-        raise NotFoundError(f"{url} holds no Parquet files or matrices; check the path")
-    return PinnedPath(url, list(map(PinnedFile, objects)))
+    location = listing.Location.parse(path)
+    if not location.is_glob:
+        found = store.head(url := location.root)
+        # Some tools mark a bucket's folder with an empty object of its very name.
+        if found and not found.size and store.below(url):
+            found = None
+        if (not found or url.endswith(".metadata.json")) and (table := tables.snapshot(url)):
+            return _pin_table(table)
+        if found:
+            logs.refuse_logs_above([url])
+            return PinnedPath(url, [PinnedFile(found)])
+    if not (objects := listing.search(location)):
+        raise NoFiles(f"{store.locate(path)} holds no Parquet files or matrices; check the path")
+    return PinnedPath(store.locate(path), list(map(PinnedFile, objects)), is_folder=not location.is_glob)
 
 
 def _pin_table(table: tables.TableSnapshot) -> PinnedPath:
@@ -214,6 +235,11 @@ class ParquetRows:
         Its rows are numbered from `first_id`, so this raises `InputError` for any other range.
         """
         self.refuse_ambiguous([name])
+        if (own := self.spelling(name)) in self._constants:
+            raise InputError(
+                f"{self._url} has {own!r} only in a folder's name; write the ids into the files, "
+                "or number the rows with --id-column none"
+            )
         indexes = range_indexes(self._file.schema_arrow)
         ids = indexes.get(find(name, indexes, self._url))
         if ids is not None and ids != range(first_id, first_id + self.rows):

@@ -1,6 +1,6 @@
-"""Refuses a folder whose Parquet files are not those that Spark's streaming sink, or Databricks, has committed.
+"""Refuses a folder whose Parquet files are not those that Spark has committed.
 
-Both leave the files of failed and replaced writes where they are, and say in a log beside them which ones count.
+Its streaming sink and Databricks leave the files of failed and replaced writes where they are, and say in a log beside them which ones count.
 """
 
 import collections
@@ -16,6 +16,7 @@ from kestrel.core.parallel import in_parallel
 from kestrel.errors import AccessDeniedError, InputError
 from kestrel.io.lake import store
 
+_DRAFTS = "_temporary"
 _SINK_LOG = "_spark_metadata"
 _SINK_BATCH = re.compile(r"(\d+)(\.compact)?")
 #: Of Databricks, with the number of the write.
@@ -49,8 +50,11 @@ def refuse_uncommitted(files: Iterable[store.Object], listed: Iterable[store.Obj
     for folder in chosen:
         for table in _tables_above(folder):
             partitions[table].append(folder)
+    drafting = {folder.partition(f"/{_DRAFTS}/")[0] for folder in present if f"/{_DRAFTS}/" in folder}
     for table, folders in partitions.items():
-        # A partition's own log would be in the listing, which saves a request for each.
+        # A partition's own drafts or log would be in the listing, which saves requests for each.
+        if listed is None or table not in present or table in drafting:
+            _refuse_unfinished(table)
         if listed is not None and table in present and f"{table}/{_SINK_LOG}" not in present:
             continue
         if (written := _live_in_sink(table)) is None:
@@ -76,6 +80,24 @@ def refuse_named(paths: Iterable[str]) -> None:
                     _require_counted(
                         folder, f"Spark's {table}/{_SINK_LOG}", written[_partition(folder)], chosen
                     )
+
+
+def _refuse_unfinished(table: str) -> None:
+    """Hadoop's committer moves each task's files out of `_temporary/0`, removes that, and then writes `_SUCCESS`.
+
+    Beside that marker, a killed attempt may leave drafts. Those of a task that has finished belong to a later write.
+    """
+    drafts = f"{table}/{_DRAFTS}"
+    with contextlib.suppress(AccessDeniedError):
+        names = [each.url[len(drafts) :] for each in store.below(drafts)] + ["/0/"] * os.path.isdir(
+            f"{drafts}/0"
+        )
+        pending = r"/\d+/task_" if names and store.head(f"{table}/_SUCCESS") else r"/\d+/"
+        if any(re.match(pending, name) for name in names):
+            raise InputError(
+                f"{drafts} shows that Spark has not finished writing there; wait until it has, "
+                "or remove that folder if no rows are missing"
+            )
 
 
 def _require_counted(folder: str, log: str, live: set[str], chosen: set[str]) -> None:

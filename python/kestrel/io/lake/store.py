@@ -13,6 +13,7 @@ import os
 import re
 import secrets
 import time
+import urllib.parse
 from collections.abc import Callable, Iterator
 from datetime import timedelta
 from pathlib import Path
@@ -67,6 +68,13 @@ def locate(path: str | os.PathLike) -> str:
     if dots and (real := os.path.realpath(above + dots)) != os.path.realpath(os.path.abspath(above + dots)):
         text = f"{real.rstrip('/')}/{below}"
     return os.path.abspath(text)
+
+
+def as_uri(url: str) -> str:
+    """A located path or URL, for a library that would take its `#`, `?` or `%` for a URL's own."""
+    if found := _URL.fullmatch(url):
+        return f"{found[1]}/{urllib.parse.quote(found[2])}"
+    return Path(url).resolve().as_uri()
 
 
 def on_disk(path: str, status: os.stat_result) -> Object:

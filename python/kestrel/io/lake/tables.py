@@ -5,7 +5,6 @@ from __future__ import annotations
 import collections
 import contextlib
 import functools
-import itertools
 import json
 import re
 import struct
@@ -49,6 +48,8 @@ _SPARK_COUNTS = {
     "OPTIMIZE": {("add",): ("numAddedFiles",), ("remove",): ("numRemovedFiles",)},
     "MERGE": {("add",): ("numTargetFilesAdded",), ("remove",): ("numTargetFilesRemoved",)},
 }
+
+_ICEBERG_VERSION = re.compile(r"/metadata/(?P<v>v?)(?P<number>\d+)(-[^/]+|\.gz)?\.metadata\.json\Z")
 
 
 class Column(NamedTuple):
@@ -97,7 +98,12 @@ def snapshot(url: str) -> TableSnapshot | None:
     if log := store.below(f"{root}/_delta_log"):
         others = {"Iceberg": has_hint, "Hudi": not version and logs.has_log(root, "Hudi")}
         with _reading(root, "Delta Lake", "delta"):
-            return _delta(root, version and int(version), log, list(filter(others.get, others)))
+            return _delta(
+                root,
+                int(version) if version else checkpoints.last_version(log),
+                log,
+                list(filter(others.get, others)),
+            )
     return None
 
 
@@ -125,11 +131,15 @@ def _delta(root: str, version: int | None, log: list[store.Object], other_logs: 
     from deltalake import DeltaTable
 
     def paths_at(number: int) -> list[str]:
-        then = table if number == table.version() else DeltaTable(root, number, storage_options=options)
+        then = table if number == table.version() else DeltaTable(uri, number, storage_options=options)
         return pa.table(then.get_add_actions())["path"].to_pylist()
 
     options = {"allow_http": "true"} | (aws.delta_options(root) if aws.is_s3(root) else {})
-    table = DeltaTable(root, version, storage_options=options)
+    uri = store.as_uri(root)
+    # The library names a file by where the table's links lead. It decodes that twice, and would find another's log.
+    if escape := re.search("%[0-9A-Fa-f]{2}", resolved := store.locate(urllib.parse.unquote(uri))):
+        raise ValueError(f"its library misreads the {escape[0]} in its path; rename the folder")
+    table = DeltaTable(uri, version, storage_options=options)
     # Delta's UniForm translates each commit afterwards, so Delta's own log is never behind those.
     translations = table.metadata().configuration.get("delta.universalFormat.enabledFormats", "").lower()
     for other in other_logs:
@@ -139,7 +149,13 @@ def _delta(root: str, version: int | None, log: list[store.Object], other_logs: 
     if unknown := features - _DELTA_FEATURES - _DELTA_FEATURES_WITHOUT_DELETES:
         raise ValueError(f"it uses the feature {min(unknown)}")
     covered = checkpoints.latest(log, table.version())
-    list(in_parallel(_require_whole, checkpoints.commits(log, covered, table.version())))
+    commits = checkpoints.commits(log, covered, table.version())
+    # The library begins with whichever commit is the oldest.
+    if len(commits) < table.version() - covered:
+        raise ValueError(
+            f"its log lacks a commit from {covered + 1} to {table.version()}, and no whole checkpoint stands for it"
+        )
+    list(in_parallel(_require_whole, commits))
     checkpoints.refuse_cut(log, table.version(), paths_at)
     schema = json.loads(table.schema().to_json())["fields"]
     fields = {field["name"]: field["metadata"] for field in schema}
@@ -161,8 +177,12 @@ def _delta(root: str, version: int | None, log: list[store.Object], other_logs: 
             f"it has deletion vectors beside the feature {min(hindering)}; remove them with REORG TABLE ... APPLY (PURGE)"
         )
     for batch in () if hindering else pa.RecordBatchReader.from_stream(table.deletion_vectors()):
-        for uri, is_live in zip(batch["filepath"].to_pylist(), batch["selection_vector"], strict=True):
-            if (url := store.locate(urllib.parse.unquote(uri))) not in files:
+        for name, is_live in zip(batch["filepath"].to_pylist(), batch["selection_vector"], strict=True):
+            if (url := store.locate(urllib.parse.unquote(name))) not in files and url.startswith(
+                f"{resolved}/"
+            ):
+                url = root + url.removeprefix(resolved)
+            if url not in files:
                 raise ValueError(f"it has deletes for {url}, which is not among its files")
             files[url] = np.flatnonzero(~is_live.values.to_numpy(zero_copy_only=False))
     members = {
@@ -249,17 +269,29 @@ def _delta_partition(actions: pa.Table, name: str) -> pa.ChunkedArray:
 
 
 def _latest_metadata(folder: str) -> str:
-    """The last of an Iceberg table's numbered versions. Its hint is written after a commit, and may lag behind."""
+    """The last of an Iceberg table's versions. Its hint is written after a commit, and may lag behind.
+
+    Creating a file such as `v3` is the commit. One such as `00003-<uuid>` counts only if a catalog says so.
+    """
     hint = bytes(store.read(store.head(f"{folder}/metadata/version-hint.text"))).decode().strip()
-    name = f"v{hint}" if hint.isdigit() else hint.removesuffix(".metadata.json")
+    name = f"v{int(hint)}" if hint.isdecimal() else hint.removesuffix(".metadata.json")
     latest = f"{folder}/metadata/{name}.metadata.json"
-    if not (number := re.fullmatch(r"v?(\d+)((\.gz)?\.metadata\.json)?", hint)):
-        return latest
-    for version in itertools.count(int(number[1])):
-        names = (f"{folder}/metadata/v{version}{codec}.metadata.json" for codec in ("", ".gz"))
-        if not (found := next(filter(store.head, names), None)):
-            return latest
-        latest = found
+    first = int(found["number"]) if (found := _ICEBERG_VERSION.search(latest)) else -1
+    drafts = {}
+    named = ((_ICEBERG_VERSION.search(file.url), file) for file in store.below(f"{folder}/metadata"))
+    for number, is_commit, file in sorted(
+        (int(each["number"]), bool(each["v"]), file) for each, file in named if each
+    ):
+        if is_commit and number >= first:
+            latest, first = file.url, number
+        elif number > first:
+            drafts[number] = file
+    last, chosen = max(drafts, default=-1), store.head(latest)
+    if last > first and chosen and store.read(drafts[last]) != store.read(chosen):
+        raise ValueError(
+            f"its version hint may lag behind {drafts[last].url}; name the metadata file that its catalog points to"
+        )
+    return latest
 
 
 def _require_checksums(puffin, path: str) -> None:

@@ -1,0 +1,73 @@
+"""Judges the files of an input's folder that are not named as Parquet or as a matrix."""
+
+import os
+import re
+from collections.abc import Sequence
+
+from kestrel.errors import InputError
+from kestrel.io.lake import store
+
+#: Of the files that count if they begin as Parquet. Under any other name, Parquet may be a draft or a spare copy.
+_OTHER_PARQUET_SUFFIX = re.compile(r"(\.(gz|gzip|snappy|zst|zstd|lz4|br|brotli|c\d{3}))?")
+#: Of the files that are passed over if they are short text with nothing like a row.
+_TEXT_SUFFIX = re.compile(r"(\.(txt|json))?")
+#: Of those that are passed over unless they begin as Parquet or as a matrix.
+_ROWLESS_SUFFIX = re.compile(
+    r"\.(md|rst|html|pdf|png|jpe?g|svg|log|ya?ml|toml|ini|cfg|py|ipynb|sh|sql|crc|md5|sha\d+|ivecs|ibin)"
+)
+_LIKE_ROWS = re.compile(
+    rb"""  \d\.\d[\deE+-]{0,30}[,;|\s]+-?\d+\.\d        # Two fractions in a row.
+         | (^|[\[,;|\t])-?\d+[,;|\t]\ ?-?\d  # Two integers.
+         | ^-?\d+\ +-?\d
+         | \}\s*\n\{ | \A\s*\[\s*\{          # Records of JSON.
+         | [\x00-\x08]                      # Not text at all.
+    """,
+    re.MULTILINE | re.VERBOSE,
+)
+_TEXT_BYTES_MAX = 64 << 10
+#: A key of JSON whose value is a number, or a list that begins with one.
+_KEY_OF_NUMBER = re.compile(rb'"([^"]*)"\s*:\s*(?:\[\s*)?"?-?\d[\d.eE+-]*"?\s*[,}\]]')
+
+
+def is_input(file: store.Object, inputs: Sequence[store.Object]) -> bool:
+    """Whether `file` is read beside these `inputs`. Raises `InputError` if it is not, and yet might hold rows."""
+    head, suffix = bytes(store.read(file, 0, _TEXT_BYTES_MAX)), os.path.splitext(file.url)[1].lower()
+    if head.startswith(b"PAR1") and _OTHER_PARQUET_SUFFIX.fullmatch(suffix):
+        return True
+    is_short_text = _TEXT_SUFFIX.fullmatch(suffix) and file.size <= len(head)
+    is_prose = is_short_text and not _LIKE_ROWS.search(head) and not _has_records(head, inputs)
+    if not head.startswith((b"PAR1", b"\x93NUMPY")) and (
+        not head or is_prose or _ROWLESS_SUFFIX.fullmatch(suffix)
+    ):
+        return False
+    raise InputError(
+        f"{file.url} may hold rows, but is not named as Parquet or a matrix; rename or convert it, "
+        "begin its name with _ to leave it out, or choose files with a glob"
+    )
+
+
+def _has_records(text: bytes, inputs: Sequence[store.Object]) -> bool:
+    """However JSON nests a table, its numbers have keys that repeat, that count the rows, or that name its columns.
+
+    A manifest repeats its keys too, but it names the files.
+    """
+    keys = [key.decode(errors="replace").casefold() for key in _KEY_OF_NUMBER.findall(text)]
+    words = set(re.split(rb'["/]', text))
+    if not keys or any(os.fsencode(os.path.basename(file.url)) in words for file in inputs):
+        return False
+    return (
+        len(set(keys)) < len(keys) or any(map(str.isdecimal, keys)) or len(_columns(inputs) & set(keys)) > 1
+    )
+
+
+def _columns(inputs: Sequence[store.Object]) -> set[str]:
+    """Those of the first input, if that is Parquet."""
+    if not inputs or store.read(inputs[0], 0, 4) != b"PAR1":
+        return set()
+    import pyarrow as pa
+    import pyarrow.parquet as pq
+
+    try:
+        return {name.casefold() for name in pq.read_schema(store.Reader(inputs[0])).names}
+    except (pa.ArrowException, OSError):  # Its reader words the damage.
+        return set()
