@@ -12,10 +12,12 @@ from pathlib import Path
 import kestrel
 import numpy as np
 import pandas as pd
+import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 import xxhash
 from kestrel import cli
+from kestrel.api import index_file
 from kestrel.api import radius as radius_module
 from kestrel.errors import InputError, NotFoundError, StorageError
 from kestrel.verify import brute_force
@@ -111,6 +113,20 @@ def test_the_stored_file_of_format_1_keeps_its_keys_features_and_metric():
     np.testing.assert_allclose(found.distances, [[0, 0.2, 1]], atol=1e-6)
     with pytest.raises(InputError, match="matched by name"):
         index.search(pd.DataFrame({"x": [0], "z": [5]}))
+
+
+def test_a_kept_column_called_vector_is_saved_beside_the_points(tmp_path):
+    table = pa.table({"embedding": list(NOISE), "vector": list(NOISE[::-1] * 2)})
+    (index := kestrel.Index(table, vector_column="embedding", keep=["vector"])).save(
+        path := tmp_path / "index"
+    )
+    for again in kestrel.Index.load(path), pickle.loads(pickle.dumps(index)):
+        assert np.array_equal(again.search(k=3).distances, index.search(k=3).distances)
+        assert again.kept == index.kept
+    settings, saved = index_file.read(path)
+    index_file.write(path, settings, iter([saved.select([0, 2])]))
+    with pytest.raises(InputError, match="in place of its points"):
+        kestrel.Index.load(path)
 
 
 def test_every_flipped_byte_and_every_cut_is_refused(tmp_path):

@@ -201,8 +201,8 @@ class Index:
     @classmethod
     def _of_table(cls, settings: dict[str, Any], table: pa.Table, threads: int | None) -> Self:
         # For cosine these are unit vectors already. Dividing them by their norms again could change them.
-        points = inputs.from_memory(table.select(["vector"])).unrounded()
-        kept = table.drop_columns(["id", "vector"])
+        points = inputs.from_memory(table.select([1])).unrounded()
+        kept = table.select(range(2, table.num_columns))
         # Taking the rows copies them, so that the file's bytes can be freed.
         rows = Rows(
             points,
@@ -252,13 +252,11 @@ class Index:
         for start in range(0, len(self), step):
             stop = min(start + step, len(self))
             values = np.frombuffer(self._engine.vectors(start, stop), self._engine.dtype)
-            columns = {
-                "id": self.ids[start:stop],
-                "vector": pa.FixedSizeListArray.from_arrays(values, self.dim),
-            }
-            if self.kept is not None:
-                columns |= zip(self.kept.column_names, self.kept[start:stop].columns, strict=True)
-            yield pa.table(columns)
+            vectors = pa.FixedSizeListArray.from_arrays(values, self.dim)
+            kept = pa.table({}) if self.kept is None else self.kept[start:stop]
+            yield pa.table(
+                [self.ids[start:stop], vectors, *kept.columns], ["id", "vector", *kept.column_names]
+            )
 
     @contextlib.contextmanager
     def _opened(self, queries: Any, ids: Any, keep: Any) -> Iterator[Rows]:

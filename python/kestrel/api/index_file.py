@@ -4,6 +4,7 @@
     an Arrow IPC stream of `id`, `vector` and any kept columns, with the settings as JSON in its metadata
     the 128-bit XXH3 of everything before it
 
+The first two columns are known by their places, since a kept one may also be called `vector`.
 It holds the points and not their arrangement, which is quick to make again, and so is free to change between releases.
 """
 
@@ -86,4 +87,10 @@ def read(path: Path) -> tuple[dict[str, Any], pa.Table]:
     if (found := _HEADER.unpack_from(body)[1]) != FORMAT:
         raise InputError(f"{path} has format {found}, and this Kestrel reads {FORMAT}; upgrade Kestrel")
     table = pa.ipc.open_stream(pa.py_buffer(body[_HEADER.size :])).read_all()
-    return json.loads(table.schema.metadata[b"kestrel"]), table.replace_schema_metadata()
+    settings, kind = json.loads(table.schema.metadata[b"kestrel"]), table.schema.types[1]
+    dim = len(settings["features"]) or getattr(kind, "list_size", 0)
+    if str(kind) not in (f"fixed_size_list<item: {number}>[{dim}]" for number in ("float", "double")):
+        raise InputError(
+            f"{path} holds a kept column called 'vector' in place of its points; build the index again"
+        )
+    return settings, table.replace_schema_metadata()
