@@ -12,7 +12,7 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 from kestrel import cli, errors
-from kestrel.io.value_list import read_values
+from kestrel.io.value_list import Title, read_values
 from kestrel.results.folder import FolderResult
 
 ROWS, BOT, COPIES = 6000, 900, 400
@@ -119,7 +119,7 @@ def test_frozen_cards_and_those_of_the_last_list_make_way_for_others(ask, nights
 )
 def test_a_list_of_cards_is_read_however_it_was_saved(tmp_path, text):
     (path := tmp_path / "frozen").write_bytes(text.encode())
-    assert read_values(path, "card_id") == ["007", "8"]
+    assert [each for each in read_values(path, "card_id") if not isinstance(each, Title)] == ["007", "8"]
 
 
 @pytest.mark.parametrize(

@@ -152,15 +152,14 @@ def add_ranking_options(parser: argparse.ArgumentParser) -> None:
 
 def ranking(arguments: argparse.Namespace) -> dict:
     """The keywords of `outliers` that `add_ranking_options` describes."""
-    from kestrel.io.value_list import read_values
+    from kestrel.io.value_list import values_of
 
     exclude = {}
     for text in arguments.exclude:
         name, equals, value = text.partition("=")
         if not equals:
             raise InputError(f"--exclude is {text!r}; give a column and a file, such as card_id=@frozen.csv")
-        values = read_values(value[1:], name) if value.startswith("@") else [value] if value else ["", None]
-        if not values:
+        if not (values := values_of(value, name)):
             print(f"note: {value[1:]} has no values, so it excludes nothing", file=sys.stderr)
         exclude.setdefault(name, []).extend(values)
     earlier = None if arguments.new_since is None else open_result(arguments, arguments.new_since)

@@ -68,15 +68,19 @@ def _default_format(output: str | None) -> str:
 
 
 def _print_csv(found: pa.Table) -> None:
-    from kestrel.core.text import texts
+    import pyarrow as pa
+
+    from kestrel.core.text import as_cell, texts
 
     def cells(rows: pa.Table, name: str) -> list[str]:
         if name == "neighbors":
             return [" ".join(map(str, ids)) for ids in rows[name].to_pylist()]
-        return list(map(_csv_field, texts(rows[name])))
+        # A negative duration begins with a sign, but is nobody's own text.
+        cell = str if pa.types.is_temporal(rows[name].type) else as_cell
+        return [_csv_field(cell(text)) for text in texts(rows[name])]
 
     names = [name for name in found.column_names if name != "distances"]
-    print(",".join(map(_csv_field, names)))
+    print(",".join(_csv_field(as_cell(name)) for name in names))
     for start in range(0, len(found), _ROWS_AT_ONCE):
         columns = [cells(found.slice(start, _ROWS_AT_ONCE), name) for name in names]
         print("\n".join(map(",".join, zip(*columns, strict=True))))

@@ -9,6 +9,11 @@ import pyarrow as pa
 #: Arrow raises these for text that is not UTF-8, years outside 1 to 9999, unknown zones, and nanoseconds without pandas.
 _UNFIT = ValueError, OverflowError
 
+#: What a spreadsheet begins a formula with, in both widths, after any of the marks that `as_cell` adds.
+_FORMULA = re.compile(r"'*\s*[-=+@\uff0d\uff1d\uff0b\uff20]")
+#: A number, or one word such as a key in base64. Neither can call anything.
+_TOKEN = re.compile(r"'*\s*[-+@]([\d.,]*|(?=[^a-zA-Z_]*[a-zA-Z_])[\w.+/-]+=*)\s*")
+
 
 def texts(column: pa.ChunkedArray) -> list[str]:
     """A null is empty, bytes are in hexadecimal, and a float has just the digits that it needs."""
@@ -53,6 +58,16 @@ def with_stray_bytes(text: str) -> bytes:
     """The bytes that are listed as `text` for not being UTF-8, if any are, and otherwise its own."""
     raw = re.sub(rb"\\x([89a-f][0-9a-f])", lambda found: bytes([int(found[1], 16)]), text.encode())
     return raw if raw.decode(errors="backslashreplace") == text else text.encode()
+
+
+def as_cell(text: str) -> str:
+    """The text for a cell of a CSV. An apostrophe keeps a spreadsheet from running it as a formula."""
+    return f"'{text}" if _FORMULA.match(text) and not _TOKEN.fullmatch(text) else text
+
+
+def from_cell(cell: str) -> str:
+    """The text that `as_cell` writes so."""
+    return cell[1:] if cell[:1] == "'" and as_cell(cell[1:]) == cell else cell
 
 
 def short_number(value: float) -> str:

@@ -2,13 +2,54 @@
 
 import csv
 import io
+import os
 import re
+from collections.abc import Iterator
 from pathlib import Path
-from typing import Any
+from typing import Any, NamedTuple
 
+from kestrel.core.text import from_cell
 from kestrel.errors import InputError
 
 _SEPARATORS = ",;\t|"
+
+#: Of JSON, and of columns that are lined up with spaces.
+_LIKE_A_TABLE = re.compile(r"""\A\s*[\[{]+\s*(["']|\Z)|\S  +\S""")
+_LIKE_A_CARD = re.compile(r"(?!\d{4}-\d\d-\d\d)(?=\D*\d)[\w-]+")
+_LIKE_MANY = re.compile(r".+\.(csv|tsv|txt|parquet)|[\w-]+(,[\w-]+)+", re.IGNORECASE)
+
+
+class Cell(str):
+    """A value from a text file, which says nothing of the spaces around it."""
+
+    __slots__ = ()
+
+
+class Title(Cell):
+    """Text above a header. It is a value only if the column can hold it."""
+
+    __slots__ = ()
+
+
+class _Header(NamedTuple):
+    separator: str
+    #: As `_folded` gives them.
+    names: list[str]
+    #: Which of them is wanted.
+    place: int
+
+
+def values_of(given: str, column: str) -> list[Any]:
+    """What `--exclude COLUMN=GIVEN` leaves out."""
+    if given.startswith("@"):
+        return read_values(given[1:], column)
+    if _LIKE_MANY.fullmatch(given) or (os.path.exists(given) and not os.path.isdir(given)):
+        raise InputError(
+            f"--exclude would take {given!r} for one value; name a file as {column}=@FILE, "
+            f"or that very value with --where {column}!=VALUE"
+        )
+    # A null is listed as an empty text is.
+    return [given] if given else ["", None]
 
 
 def read_values(path: str, column: str) -> list[Any]:
@@ -18,7 +59,7 @@ def read_values(path: str, column: str) -> list[Any]:
         return (
             _from_parquet(data, path, column)
             if data.startswith(b"PAR1")
-            else _from_text(data.decode("utf-8-sig"), path, column)
+            else _from_text(data.decode(), path, column)
         )
     except OSError as error:
         raise InputError(f"cannot read {path}: {error.strerror or error}") from None
@@ -28,9 +69,13 @@ def read_values(path: str, column: str) -> list[Any]:
         raise InputError(f"{path} is not valid CSV: {error}") from None
 
 
-def _place(column: str, header: list[str], path: str) -> int | None:
+def _folded(name: str) -> str:
     """A spreadsheet may call `card_id` "Card ID"."""
-    wanted, *names = (re.sub(r"[\s_-]", "", name).casefold() for name in [column, *header])
+    return re.sub(r"[\s_-]", "", from_cell(name)).casefold()
+
+
+def _place(column: str, header: list[str], path: str) -> int | None:
+    wanted, *names = map(_folded, [column, *header])
     if names.count(wanted) > 1:
         raise InputError(f"{path} has several columns called {column}; keep one")
     return names.index(wanted) if wanted in names else None
@@ -49,38 +94,88 @@ def _from_parquet(data: bytes, path: str, column: str) -> list[Any]:
     return list(table.column(place).drop_null())
 
 
-def _from_text(text: str, path: str, column: str) -> list[str]:
+def _from_text(text: str, path: str, column: str) -> list[Cell]:
     if "\0" in text:
         raise UnicodeError
-
-    def rows(separator: str, is_strict: bool = True) -> list[list[str]]:
-        lines = io.StringIO(text, newline="")
-        return [
-            row
-            for row in csv.reader(lines, delimiter=separator, skipinitialspace=True, strict=is_strict)
-            if "".join(row).strip()
-        ]
-
-    # The separator is the one that shows a header. Rows above that are titles.
-    for separator in _SEPARATORS:
-        for number, header in enumerate(rows(separator, False)[:20], 1):
-            if (place := _place(column, header, path)) is not None:
-                return _cells(rows(separator)[number:], place, header, path)
-    plain = rows(",")
-    for row in plain:
-        if len(row) > 1 or re.search(f"[{_SEPARATORS}]", row[0]):
-            raise InputError(
-                f"{path} has several columns, as in {','.join(row)!r}, and none is headed {column}"
-            )
-    return _cells(plain, 0, [column], path)
-
-
-def _cells(rows: list[list[str]], place: int, header: list[str], path: str) -> list[str]:
+    # Files that were joined may each begin with a byte order mark, and need not end their last lines.
+    lines = io.StringIO(text.replace("\ufeff", "\n"), newline="").readlines()
+    records = list(_records(lines, path, column))
+    headed = [_cell(row, header, path, column) for header, row in records if header and row]
+    unheaded = [row for header, row in records if not header]
+    if first := next((header for header, _ in records if header), None):
+        above = [title for (line,) in unheaded for title in _titles(line, first, path)]
+        return list(filter(None, [*above, *headed]))
+    rows = [row for row in _rows(lines, 0, ",") if "".join(row).strip()]
+    words = [list(map(_folded, row[0].split())) for row in rows[:2]]
+    is_headed = [_folded(column) in each for each in words] == [True, False]
     for row in rows:
-        if len(row) <= place or "".join(row[len(header) :]).strip():
-            raise InputError(f"{path} has the row {row!r}, which does not fit its header")
-        if re.fullmatch(r"\d[.,]\d+E\+\d+", row[place].strip()):
+        if is_headed or len(row) > 1 or re.search(f"[{_SEPARATORS}]", row[0]) or _LIKE_A_TABLE.search(row[0]):
             raise InputError(
-                f"{path} has {row[place]}, which a spreadsheet has rounded; save that column as text"
+                f"{path} has several columns, as in {','.join(row)!r}, and none is headed {column}; save it as CSV with that header"
             )
-    return [cell for row in rows if row != header and (cell := row[place].strip())]
+    return list(filter(None, (_cell(row, _Header(",", [column], 0), path, column) for row in rows)))
+
+
+def _rows(lines: list[str], start: int, separator: str) -> Any:
+    """A reader of CSV from that line on. Its `line_num` counts the lines that it has read."""
+    rest = map(lines.__getitem__, range(start, len(lines)))
+    return csv.reader(rest, delimiter=separator, skipinitialspace=True, strict=True)
+
+
+def _split(line: str, separator: str) -> list[str]:
+    return next(csv.reader([line], delimiter=separator, skipinitialspace=True), [])
+
+
+def _records(lines: list[str], path: str, column: str) -> Iterator[tuple[_Header | None, list[str]]]:
+    """Each row after the last header before it. A header has no cells, and a line above the first is one cell."""
+    header, at = None, 0
+    while at < len(lines):
+        if found := _header(lines[at], path, column):
+            # A merchant can call itself "card_id", so a row is taken for a header only if nothing else explains it.
+            is_row = header and (found.separator, len(found.names)) == (header.separator, len(header.names))
+            if header and is_row and found.place != header.place and set(found.names) != set(header.names):
+                raise InputError(
+                    f"{path} has the line {lines[at].strip()!r}, which may be a row or another header"
+                )
+            yield (header := found), []
+        elif header:
+            rows = _rows(lines, at, header.separator)
+            if "".join(row := next(rows)).strip():
+                yield header, row
+            at += rows.line_num - 1
+        elif lines[at].strip():
+            yield None, [lines[at]]
+        at += 1
+
+
+def _header(line: str, path: str, column: str) -> _Header | None:
+    """The separator is the one that shows the column's name."""
+    for separator in _SEPARATORS if _folded(column).replace('"', '""') in _folded(line) else "":
+        if (place := _place(column, names := _split(line, separator), path)) is not None:
+            return _Header(separator, list(map(_folded, names)), place)
+    return None
+
+
+def _titles(line: str, header: _Header, path: str) -> list[Title]:
+    """What a line above the first header may stand for. It may be of another file, to which this one was added."""
+    cells = [cell.strip() for cell in max((_split(line, each) for each in _SEPARATORS), key=len)]
+    if len(filled := list(filter(None, cells))) < 2:
+        return list(map(Title, filled))
+    possible = [cells[0], *([cells[header.place]] if len(cells) == len(header.names) else [])]
+    if any(map(_LIKE_A_CARD.fullmatch, possible)):
+        raise InputError(
+            f"{path} has the line {line.strip()!r} above its header, which may be a row; move or remove it"
+        )
+    return list(map(Title, possible))
+
+
+def _cell(row: list[str], header: _Header, path: str, column: str) -> Cell:
+    cell = row[header.place].strip() if len(row) > header.place else None
+    # A file that does not end its last line runs into the next one's header.
+    is_run_on = any(re.search(rf"\d{re.escape(column)}\Z", each, re.IGNORECASE) for each in row)
+    is_split = len(header.names) == 1 and "\t" in (cell or "")
+    if cell is None or is_run_on or is_split or "".join(row[len(header.names) :]).strip():
+        raise InputError(f"{path} has the row {row!r}, which does not fit its header")
+    if re.fullmatch(r"\d[.,]\d+E\+\d+", cell):
+        raise InputError(f"{path} has {cell}, which a spreadsheet has rounded; save that column as text")
+    return Cell(cell)

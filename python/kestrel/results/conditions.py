@@ -1,6 +1,7 @@
 """Tests of kept columns: what `--where` and `--exclude` mean."""
 
 import contextlib
+import os
 import re
 import uuid
 from collections.abc import Iterable, Mapping, Sequence
@@ -11,10 +12,11 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
 
-from kestrel.core.text import texts, with_stray_bytes
+from kestrel.core.text import from_cell, texts, with_stray_bytes
 from kestrel.errors import InputError
 from kestrel.io.drift import parse_type
 from kestrel.io.keys import hashes
+from kestrel.io.value_list import Cell, Title
 from kestrel.results.reader import Among
 
 #: Columns with the values that they must have, or conditions as `--where` takes them.
@@ -26,6 +28,9 @@ _OPERATOR = r"(\s*)(<=|>=|!=|<>|<|>|(?<=\s)==|=)(.*)"
 _FAR_TIME = re.compile(r"((?:-\d+|\d{5,})-\d\d-\d\d(?:[ T][\d:.]+)?)(?:\+00:00)?")
 #: A time whose offset has seconds, as most zones' had before 1900. Arrow cannot parse that either.
 _MEAN_TIME = re.compile(r"(.+)([+-])(\d\d):([0-5]\d):([0-5]\d)")
+
+#: Spaces at either end of UTF-8, unbreakable and ideographic ones included. Kept text need not be valid, so this is for bytes.
+_PADDING = r"\A{0}|{0}\z".format(r"(\s|\xc2\xa0|\xe3\x80\x80)+")
 
 
 class Condition(NamedTuple):
@@ -63,7 +68,7 @@ def _listed(given: Any) -> list[Any]:
 
 def _parse(text: str, names: Sequence[str]) -> Condition:
     """`a=b` takes its value to the letter. With a space before the operator, spaces and quotes around the value go."""
-    known = [re.escape(name) for name in sorted(names, key=len, reverse=True)]
+    known = [re.escape(name) for name in sorted({*names, "id"}, key=len, reverse=True)]
     if not (found := re.fullmatch(f"({'|'.join([*known, '.+?'])}){_OPERATOR}", text, re.DOTALL)):
         raise InputError(
             f"--where is {text!r}; give a column and a value, such as day=2026-03-01 or 'amount > 100'"
@@ -72,8 +77,12 @@ def _parse(text: str, names: Sequence[str]) -> Condition:
     operator = {"<>": "!=", "==": "="}.get(written, written)
     if space or operator in _ORDERS:
         value = re.sub(r"""\A(['"])(.*)\1\Z""", r"\2", value.strip())
-    if space and any(re.search(rf"\s(and|or)\s+{each}{_OPERATOR}", value, re.IGNORECASE) for each in known):
+    # A value that matches nothing empties the list under `=`, but under `!=` it leaves nothing out, in silence.
+    columns = [*known, r"\w+"] if operator == "!=" else known if space else []
+    if any(re.search(rf"\s(and|or|&&?)\s+{each}{_OPERATOR}", value, re.IGNORECASE) for each in columns):
         raise InputError(f"--where is {text!r}; give each condition a --where of its own")
+    if operator == "!=" and value.startswith("@") and os.path.isfile(value[1:]):
+        raise InputError(f"--where is {text!r}; to leave out a file's values, give --exclude {name}={value}")
     # A null is listed as an empty text is.
     return Condition(name, operator, [value] if value or operator in _ORDERS else ["", None])
 
@@ -85,7 +94,7 @@ class Filter:
         self.conditions = tests
         #: The columns that a piece must have.
         self.columns = list(dict.fromkeys(each.column for each in tests))
-        self._sets: dict[int, pa.Array] = {}
+        self._sets: dict[int, tuple[pa.Array, pa.Array]] = {}
 
     def passing(self, piece: pa.Table) -> pa.Table:
         """Raises `InputError` for a value that its column cannot be compared with."""
@@ -120,9 +129,14 @@ class Filter:
         if operator in _ORDERS:
             return _in_order(column, operator, values[0])
         # Times of day and durations are known only by the texts of those that a piece holds.
-        if (wanted := self._sets.get(number)) is None or _is_unparsed(column.type):
-            wanted = self._sets[number] = _value_set(column, values)
+        if (sets := self._sets.get(number)) is None or _is_unparsed(column.type):
+            from_files = [each.encode() for each in _spellings(values) if isinstance(each, Cell)]
+            sets = self._sets[number] = _value_set(column, values), pa.array(from_files, pa.binary())
+        wanted, cells = sets
         is_among = pc.is_in(comparable(column), wanted)
+        if column.type == pa.string() and len(cells):
+            unpadded = pc.replace_substring_regex(column.cast(pa.binary()), _PADDING, "")
+            is_among = pc.or_(is_among, pc.is_in(unpadded, cells))
         return is_among if operator == "=" else pc.invert(is_among)
 
 
@@ -165,9 +179,26 @@ def _in_order(column: pa.ChunkedArray, operator: str, text: str) -> pa.ChunkedAr
     return pc.call_function(_ORDERS[operator], [column, bound])
 
 
+def _spellings(values: list[Any]) -> list[Any]:
+    """The values, and for each that a CSV has marked as no formula, the text itself."""
+    marked = (each for each in values if isinstance(each, str) and each[:1] == "'")
+    return [
+        *values,
+        *(
+            type(each)(from_cell(each).strip() if isinstance(each, Cell) else from_cell(each))
+            for each in marked
+        ),
+    ]
+
+
 def _value_set(column: pa.ChunkedArray, values: list[Any]) -> pa.Array:
     """Each value is one that the column could hold, or the text that `outliers` lists for one."""
     plain = comparable(column)
+    values = [
+        each
+        for each in _spellings(values)
+        if not isinstance(each, Title) or _fits(column[:0], "=", str(each))
+    ]
     if column.type == pa.bool8():
         column = plain
     if plain.type not in (pa.string(), pa.binary()):

@@ -1,0 +1,108 @@
+"""An exclusion is honoured or refused, and never passed over. A list of cards holds no formula."""
+
+import csv
+import io
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.parquet as pq
+import pytest
+from kestrel import cli
+
+FORMULAS = ["=SUM(1,1)", "+cmd|' /C calc'!A0", "-2+3", "@SUM(A1)", " =A1", "\t=A1 ", "'=A2", "=x\ncard\n"]
+TOKENS = ["-aB3x", "+aB/3x==", "@shop", "-1.5", "-", "a=b", "'quoted'"]
+ROWS = len(FORMULAS + TOKENS)
+
+
+@pytest.fixture(scope="module")
+def result(tmp_path_factory):
+    folder = tmp_path_factory.mktemp("exclusions")
+    kept = {
+        "card": list(range(ROWS)),
+        "code": [f" C{row}".ljust(8, " \xa0"[row % 2]) for row in range(ROWS)],
+        "=shop": FORMULAS + TOKENS,
+    }
+    vectors = list(np.random.default_rng(0).random((ROWS, 3), np.float32))
+    pq.write_table(pa.table({"id": range(ROWS), "vector": vectors} | kept), path := folder / "in.parquet")
+    assert cli.main(["knn", str(path), str(folder / "out"), "--scores", f"--keep={','.join(kept)}"]) == 0
+    return str(folder / "out")
+
+
+@pytest.fixture
+def left_out(result, capsys, tmp_path, monkeypatch):
+    """The ids that `outliers` does not list, or None if it refuses."""
+    monkeypatch.chdir(tmp_path)
+
+    def run(option, text=""):
+        (tmp_path / "frozen").write_bytes(text.encode())
+        capsys.readouterr()
+        if code := cli.main(["outliers", result, "--top=100", option]):
+            assert code == 3
+            return None
+        return set(range(ROWS)) - {
+            int(row["id"]) for row in csv.DictReader(io.StringIO(capsys.readouterr().out))
+        }
+
+    return run
+
+
+def of_column(column, text):
+    return f"--exclude={column}=@frozen", text.replace("NAME", column).replace("#", "C" * (column == "code"))
+
+
+@pytest.mark.parametrize("column", ["card", "code"])
+@pytest.mark.parametrize(
+    "text",
+    [
+        "#1   \n #2\n#3",
+        "#1\n" * 30 + "#2\nNAME\n#3\n",
+        "Frozen cards\nExported,2027-01-08\n\nNAME\n#1\n#2\n#3\n",
+        "#1\nNAME,score\n#2,9\n#3,8\n",
+        "\ufeffNAME\r\n#1\r\n#2\ufeffNAME\r\n#3\r\n",
+        "\ufeff#1\r\n\ufeff#2\r\n#3\r\n",
+        "NAME,score\n#1,9\nscore,NAME\n8,#2\nwhy;NAME;when\nlost;#3;7\n",
+        'note,NAME\n"a\nNAME,note\n",#1\nb,#2\nc,#3\n',
+    ],
+)
+def test_every_card_of_a_file_is_left_out(left_out, column, text):
+    assert left_out(*of_column(column, text)) == {1, 2, 3}
+
+
+@pytest.mark.parametrize("column", ["card", "code"])
+@pytest.mark.parametrize(
+    "text",
+    [
+        "#1,stolen\nNAME,why\n#2,lost\n",
+        "#1    stolen\n#2    lost\n",
+        "NAME why\n#1 lost\n",
+        '{"NAME": "#1"}\n{"NAME": "#2"}\n',
+        "NAME\n#1NAME\n#2\n",
+        "NAME,shop\n#1,NAME\n#2,a\n",
+    ],
+)
+def test_a_file_whose_cards_are_in_doubt_is_refused(left_out, column, text):
+    assert left_out(*of_column(column, text)) is None
+
+
+@pytest.mark.parametrize(
+    "option",
+    [
+        "--exclude=code=frozen",
+        "--exclude=code=absent.csv",
+        "--exclude=code=C1,C2",
+        "--where=code!=@frozen",
+        "--where=code != C1 AND id != 4",
+        "--where=code!=C1 and amount>4",
+    ],
+)
+def test_an_option_that_would_leave_nothing_out_is_refused(left_out, option):
+    assert left_out(option, "C1\n") is None
+
+
+def test_text_stays_text_in_a_spreadsheet(result, left_out, tmp_path):
+    assert cli.main(["outliers", result, "--top=100", "--output=listed.csv"]) == 0
+    with open(tmp_path / "listed.csv", newline="") as file:
+        cells = [row["'=shop"] for row in sorted(csv.DictReader(file), key=lambda row: int(row["id"]))]
+    assert cells == [f"'{each}" for each in FORMULAS] + TOKENS
+    for row, cell in enumerate(cells):
+        assert left_out(f"--where==shop!={cell}") == {row}
