@@ -1,7 +1,6 @@
 """The points with the highest outlier scores, from any result: in memory, in a folder or on a cluster."""
 
 from collections.abc import Iterator, Mapping, Sequence
-from fnmatch import fnmatchcase
 from typing import Any
 
 import numpy as np
@@ -15,6 +14,7 @@ from kestrel.errors import InputError, NotFoundError
 from kestrel.results.conditions import Condition, Filter, Where, comparable, conditions
 from kestrel.results.id_set import IdSet
 from kestrel.results.reader import WHOLE_PARTS_AT_ONCE, Among, Rankable, Scores, kept_names, row_schema
+from kestrel.results.stand_ins import matching, stand_ins
 
 #: The ids that pass a filter are held if there are no more than this. They take 8 bytes each.
 SELECTED_MAX = 16 << 20
@@ -59,9 +59,12 @@ def rank(
     require_kept(
         result, [each.column for each in chosen + excluded if each.column != "id"] + ([by] if by else [])
     )
-    batches = () if batch is None else _batch_names(result, batch)
+    patterns = [batch] if isinstance(batch, str) else [] if batch is None else list(batch)
+    batches = () if batch is None else _batch_names(result, patterns)
     if earlier:
-        excluded.append(_unlisted_by(earlier, top, where, batches, by))
+        compared = (stand_ins(result, patterns, earlier) or batches) if batches else None
+        listed = rank(earlier, top, where, compared, by)
+        excluded.append(Condition(by or "id", "!=", list(listed[by or "id"])))
     tests = Filter(chosen + excluded)
 
     selected, eligible = _select(result, Filter(chosen), batches) if chosen or batches else (None, points)
@@ -100,17 +103,6 @@ def rank(
     return pa.table(columns | {name: rows[name] for name in ("neighbors", "distances")}).combine_chunks()
 
 
-def _unlisted_by(
-    earlier: Rankable, top: int, where: Where, batches: Sequence[str], by: str | None
-) -> Condition:
-    """Leaves out what an earlier result lists with these options. Its newest batches stand for those that it lacks."""
-    known = earlier.report.get("batches", [])
-    others = [name for name in reversed(known) if name not in batches]
-    own = ([name for name in batches if name in known] + others)[: len(batches)]
-    listed = rank(earlier, top, where, own or batches or None, by)
-    return Condition(by or "id", "!=", list(listed[by or "id"]))
-
-
 def require_kept(result: Rankable, wanted: Sequence[str]) -> None:
     """Raises `InputError` unless the result keeps these columns."""
     names = kept_names(result.report)
@@ -135,11 +127,11 @@ def unused_name(name: str, kept: Sequence[str]) -> str:
 _KEPT = "kept:"
 
 
-def _batch_names(result: Rankable, given: str | Sequence[str]) -> list[str]:
+def _batch_names(result: Rankable, names: Sequence[str]) -> list[str]:
     """Each batch once, so that no point is counted twice. A name with `*` may stand for any number of them."""
     if not result.has_batches:
         raise InputError(f"{result.name} is a folder, whose rows have no batch; ask the job, or use --where")
-    if not (names := list(dict.fromkeys([given] if isinstance(given, str) else given))):
+    if not names:
         raise InputError("batch is empty: name at least one, or leave it out for all")
     known = result.report["batches"]
     for name in names:
@@ -147,7 +139,7 @@ def _batch_names(result: Rankable, given: str | Sequence[str]) -> list[str]:
             raise NotFoundError(
                 f"{result.name} has no batch {name}; `batches` in its report lists those that it has"
             )
-    return [own for own in known if any(fnmatchcase(own, name) for name in names)]
+    return matching(known, names)
 
 
 def _select(result: Rankable, tests: Filter, batches: Sequence[str]) -> tuple[IdSet | None, int]:
