@@ -8,14 +8,15 @@ from kestrel.cluster.catalog import datasets, records
 from kestrel.cluster.catalog.manifest import Batch
 from kestrel.cluster.config import Config
 from kestrel.cluster.jobs import client as jobs
-from kestrel.cluster.jobs import expiry
+from kestrel.cluster.jobs import expiry, starting
+from kestrel.cluster.jobs.window import Window
 from kestrel.cluster.restore import gate
 from kestrel.cluster.storage import ingest
 from kestrel.cluster.storage.drop import drop
 from kestrel.cluster.storage.feed import EMPTY_FEED, ingest_feed
 from kestrel.cluster.storage.results import JobResult
 from kestrel.core.options import JobOptions
-from kestrel.errors import InputError
+from kestrel.errors import InputError, JobFailedError
 from kestrel.io import inputs
 from kestrel.io.feeds import REJECTS_DEFAULT, Rejects
 from kestrel.io.source import Reading
@@ -114,10 +115,15 @@ class Client:
         with gate.around(self._config, self._etcd):
             drop(self._etcd, dataset, batches)
 
-    def expire(self, dataset: str, *, batches_before=None, jobs_before=None) -> list[str]:
-        """Drops the batches, and deletes the jobs, whose names begin with a date before these. Returns what it did."""
+    def expire(
+        self, dataset: str, *, batches_before=None, jobs_before=None, allow_empty: bool = False
+    ) -> list[str]:
+        """Drops the batches, and deletes the jobs, whose names begin with a date before these. Returns what it did.
+
+        If that would leave no batch with a date, it raises `InputError` and changes nothing, unless you `allow_empty`.
+        """
         with gate.around(self._config, self._etcd):
-            return list(expiry.expire(self._etcd, dataset, batches_before, jobs_before))
+            return list(expiry.expire(self._etcd, dataset, batches_before, jobs_before, allow_empty))
 
     def run(
         self,
@@ -128,6 +134,8 @@ class Client:
         same_batches: bool = False,
         afresh: bool = False,
         priority: str | None = None,
+        since=None,
+        until=None,
         **options,
     ) -> JobResult:
         """Finds the neighbours of all points acknowledged so far, and returns once that has committed.
@@ -137,18 +145,24 @@ class Client:
 
         A job that failed or was cancelled is resumed on the batches that it had. If one has since been dropped,
         this raises `ConflictError`: `delete` the job to start afresh, or pass `same_batches` to use the dropped points.
-        With `afresh`, a job is deleted first if its batches are no longer the dataset's, or it cannot be resumed.
+        With `afresh`, a job is replaced if its batches are no longer the dataset's, or it cannot be resumed.
+        A committed result stays until the new one has committed, and if that fails.
+
+        With the dates `since` and `until`, a new job leaves out the batches whose names begin with an earlier or a later
+        one. `afresh` then compares no batch from before `since`, so a job outlasts the expiry of its oldest.
 
         `priority` is "low", "normal" or "high". A higher job runs at once, and the lower resumes afterwards.
         """
-        jobs.check_priority(priority)
-        catalog, chosen = self._current(), JobOptions(k, **options)
-        if afresh:
-            expiry.delete_if_stale(catalog, job, dataset, chosen, same_batches)
-        submitted = jobs.submit(catalog, job, dataset, chosen, same_batches=same_batches, priority=priority)
-        jobs.confirm_submitted(catalog, submitted)
-        jobs.follow(catalog, submitted, self._config.settings.stall_seconds, _ignore, _ignore)
+        chosen, window = JobOptions(k, **options), Window.of(since, until)
+        request = starting.Request(job, dataset, chosen, same_batches, afresh, priority, window)
+        started = starting.start(self._config.store_client(), catalog := self._current(), request)
+        committed = jobs.follow(catalog, started, self._config.settings.stall_seconds, _ignore, _ignore)
         result = JobResult(self._config, catalog, job)
+        if (
+            result.record.folder != committed.folder
+            and result.report["digest"] != committed.summary["digest"]
+        ):
+            raise JobFailedError(f"job {job} was deleted or replaced just after its commit")
         for warning in filter(None, [result.report["plan"]["warning"], result.report.get("warning")]):
             warnings.warn(warning, stacklevel=2)
         return result
@@ -162,7 +176,7 @@ class Client:
         return records.overview(self._current())
 
     def cancel(self, job: str) -> None:
-        """Stops a job that is queued or running, so that it commits nothing."""
+        """Stops a job that is queued or running, so that it commits nothing. One that is run afresh keeps its result."""
         with gate.around(self._config, self._etcd):
             jobs.cancel(self._etcd, job)
 

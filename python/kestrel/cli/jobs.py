@@ -42,8 +42,15 @@ def register(commands) -> None:
     parser.add_argument(
         "--afresh",
         action="store_true",
-        help="first delete a job of this id that has other batches than the dataset has now, or has stopped and cannot be resumed",
+        help="replace a job of this id that has other batches than the dataset has now, or has stopped and cannot be "
+        "resumed; a committed result stays until the new one commits",
     )
+    parser.add_argument(
+        "--since",
+        metavar="DATE",
+        help="a new job takes no batch of an earlier day, and --afresh compares none",
+    )
+    parser.add_argument("--until", metavar="DATE", help="a new job takes no batch of a later day")
     parser.add_argument(
         "--priority",
         choices=PRIORITIES,
@@ -67,6 +74,9 @@ def register(commands) -> None:
     parser.add_argument("dataset", metavar="DATASET")
     parser.add_argument("--batches-before", metavar="DATE", help="the first day whose batches stay")
     parser.add_argument("--jobs-before", metavar="DATE", help="the first day whose jobs stay")
+    parser.add_argument(
+        "--allow-empty", action="store_true", help="go ahead even if no batch with a date stays"
+    )
 
 
 def _connect(arguments):
@@ -77,25 +87,26 @@ def _connect(arguments):
 def _run(arguments) -> None:
     from kestrel.cli.progress import JobDisplay, Progress, summary
     from kestrel.cluster.catalog import records
-    from kestrel.cluster.jobs import client, expiry
+    from kestrel.cluster.jobs import client, starting
+    from kestrel.cluster.jobs.window import Window
 
-    etcd, patience = _connect(arguments)
-    options = dataclasses.replace(shared.job_options(arguments), on_repeat=arguments.on_repeat)
-    if arguments.afresh and expiry.delete_if_stale(
-        etcd, arguments.job, arguments.dataset, options, arguments.same_batches
-    ):
-        Progress(arguments.quiet).note(f"job {arguments.job} was out of date, and starts afresh")
-    job = client.submit(
-        etcd,
+    request = starting.Request(
         arguments.job,
         arguments.dataset,
-        options,
-        same_batches=arguments.same_batches,
-        priority=arguments.priority,
+        dataclasses.replace(shared.job_options(arguments), on_repeat=arguments.on_repeat),
+        arguments.same_batches,
+        arguments.afresh,
+        arguments.priority,
+        Window.of(arguments.since, arguments.until),
     )
-    client.confirm_submitted(etcd, job)
+    config, etcd = shared.connect(arguments)
+    job, patience = starting.start(config.store_client(), etcd, request), config.settings.stall_seconds
     was_committed = job.state == records.COMMITTED
-    if job.replaces:
+    if job.is_afresh:
+        Progress(arguments.quiet).note(
+            f"job {arguments.job} is out of date, and stays until job {job.id} replaces it"
+        )
+    elif job.replaces:
         Progress().warn(
             f"a part of the result of job {arguments.job} is lost, so job {job.id} makes it again"
         )
@@ -182,8 +193,8 @@ def _cancel(arguments) -> None:
 
     config, etcd = shared.connect(arguments, gated=False)
     with gate.around(config, etcd):
-        state = client.cancel(etcd, arguments.job)
-    print(f"job {arguments.job} is {state}")
+        job = client.cancel(etcd, arguments.job)
+    print(f"job {job.id} is {job.state}")
 
 
 def _expire(arguments) -> None:
@@ -192,7 +203,8 @@ def _expire(arguments) -> None:
 
     config, etcd = shared.connect(arguments, gated=False)
     with gate.around(config, etcd):
-        done = list(expire(etcd, arguments.dataset, arguments.batches_before, arguments.jobs_before))
+        dates = arguments.batches_before, arguments.jobs_before
+        done = list(expire(etcd, arguments.dataset, *dates, arguments.allow_empty))
     for line in done or ["nothing is that old"]:
         print(f"{arguments.dataset}: {line}")
 

@@ -26,7 +26,8 @@ def _run(arguments) -> None:
     from kestrel.report import render
 
     result, name = shared.open_result(arguments), Path(arguments.source).absolute().name
-    page = render(result, name, shared.ranking(arguments)).encode(errors="replace")
+    with result.reading():
+        page = render(result, name, shared.ranking(arguments)).encode(errors="replace")
     if arguments.output == "-":
         sys.stdout.buffer.write(page)
         return

@@ -126,10 +126,11 @@ def _verify_job(arguments, effort, show, note):
     from kestrel.verify.check import Verdict
 
     (job,), (config, etcd) = arguments.what, shared.connect(arguments)
-    # A reader may not start work on the nodes.
-    if arguments.here or config.secrets.read_only:
-        return stored.check_job_here(config, etcd, job, effort, show)
-    answer = service.request(config, etcd, job, dataclasses.asdict(effort), show)
+    with service.on_one_result(etcd, job):
+        # A reader may not start work on the nodes.
+        if arguments.here or config.secrets.read_only:
+            return stored.check_job_here(config, etcd, job, effort, show)
+        answer = service.request(config, etcd, job, dataclasses.asdict(effort), show)
     for line in answer.get("timings", ()):
         note(line)
     return Verdict(**schema.split(Verdict, answer)[0])

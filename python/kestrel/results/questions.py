@@ -4,6 +4,7 @@ from __future__ import annotations
 
 from abc import ABC, abstractmethod
 from collections.abc import Mapping, Sequence
+from contextlib import AbstractContextManager, nullcontext
 from typing import TYPE_CHECKING, Any
 
 if TYPE_CHECKING:
@@ -20,6 +21,10 @@ class Questions(ABC):
     @abstractmethod
     def rows(self) -> RowReader:
         """What the answers are read from."""
+
+    def reading(self) -> AbstractContextManager[None]:
+        """Surrounds each use of `rows`, so that a result which is replaced meanwhile can say so."""
+        return nullcontext()
 
     def outliers(
         self,
@@ -43,24 +48,27 @@ class Questions(ABC):
             raise InputError(
                 f"new_since is {new_since!r}; give an earlier result, such as cluster.result(job)"
             )
-        return ranking.rank(
-            self.rows, top, where, batch, by, exclude, None if new_since is None else new_since.rows
-        )
+        with self.reading(), (self if new_since is None else new_since).reading():
+            earlier = None if new_since is None else new_since.rows
+            return ranking.rank(self.rows, top, where, batch, by, exclude, earlier)
 
     def groups(self, members: int | None = None, *, by: str | None = None) -> pa.Table:
         """The groups of near-duplicates, or the points of one, as `kestrel.groups` gives them."""
         from kestrel.results.groups import groups
 
-        return groups(self.rows, members, by)
+        with self.reading():
+            return groups(self.rows, members, by)
 
     def explain(self, where: Where, top: int = 3, *, batch: str | Sequence[str] | None = None) -> pa.Table:
         """The worst points that match, with their neighbours, as `kestrel.explain` gives them."""
         from kestrel.results.explanation import explain
 
-        return explain(self.rows, where, top, batch)
+        with self.reading():
+            return explain(self.rows, where, top, batch)
 
     def score(self, new: Any, *, points: Any = None, keep: Any = (), **reading: Any) -> pa.Table:
         """Neighbours and scores for new points, as `kestrel.score` gives them. A job reads its `points` from its batches."""
         from kestrel.results.late_points import score
 
-        return score(self.rows, new, points, keep, reading)
+        with self.reading():
+            return score(self.rows, new, points, keep, reading)

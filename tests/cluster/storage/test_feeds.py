@@ -168,4 +168,4 @@ def test_hosts_ingest_and_export_their_own_slices(rig, tmp_path):
     shares = [pq.read_table(tmp_path / str(host)) for host in range(3)]
     assert all(shares) and pa.concat_tables(shares).sort_by("id") == result.to_arrow().sort_by("id")
     assert rig.client.expire("sliced", batches_before="2026-03-30") == []
-    assert len(rig.client.expire("sliced", batches_before="2026-03-31")) == 3
+    assert len(rig.client.expire("sliced", batches_before="2026-03-31", allow_empty=True)) == 3

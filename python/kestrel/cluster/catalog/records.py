@@ -65,8 +65,12 @@ class Job:
     priority: str = "normal"
     #: The coordinator has put it back in the queue, so it comes before the others of its priority.
     keeps_place: bool = False
-    #: For a remake, the folder of the result that it is to replace. See `jobs/remake.py`.
+    #: For a replacement, the folder of the result that it is to replace, and whether it has other batches than that.
+    #: See `jobs/replacement.py`.
     replaces: str | None = None
+    is_afresh: bool = False
+    #: The `pinned` of the last replacement that ended well. That tells its followers why its record has gone.
+    settled_by: int = 0
     #: The main figures of its report, once it has committed.
     summary: dict | None = None
     #: The revisions at which the record was first and last written; 0 if never. Not themselves stored.

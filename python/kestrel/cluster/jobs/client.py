@@ -2,7 +2,6 @@
 
 from __future__ import annotations
 
-import contextlib
 import itertools
 import threading
 import time
@@ -13,9 +12,10 @@ from kestrel import _native
 from kestrel.cluster import schema
 from kestrel.cluster.catalog import catalog, datasets, keys, records, suspension
 from kestrel.cluster.catalog.records import COORDINATOR, FORECASTS, JOBS, PROGRESS, Job
-from kestrel.cluster.errors import Restored, Unknown
+from kestrel.cluster.errors import NoSuchJob, Restored, Unknown
 from kestrel.cluster.etcd import Clause, Delete, Entry, Etcd, Exists, Get, Mirror, Session
-from kestrel.cluster.jobs import remake, resumption
+from kestrel.cluster.jobs import replacement, resumption
+from kestrel.cluster.jobs.window import EVERY_DAY, Window
 from kestrel.cluster.restore import completeness
 from kestrel.core.options import PRIORITIES, JobOptions
 from kestrel.errors import ConflictError, InputError, JobFailedError, NotFoundError, UnavailableError
@@ -24,7 +24,7 @@ from kestrel.errors import ConflictError, InputError, JobFailedError, NotFoundEr
 _QUIET_SECONDS = 2.0
 _FORECAST_LEASE_SECONDS = 20
 #: After so many tries, a submission no longer waits for ingests to pause; and after so many, it gives up.
-_STRICT_TRIES, _TRIES_MAX = 8, 200
+_STRICT_TRIES, TRIES_MAX = 8, 200
 
 
 def submit(
@@ -35,14 +35,13 @@ def submit(
     *,
     same_batches: bool = False,
     priority: str | None = None,
+    window: Window = EVERY_DAY,
 ) -> Job:
     """Queues a new job on the batches acknowledged so far, or a failed one on those it had. If one of those has
-    been dropped, that takes `same_batches`. A job that is queued, running or committed is returned as it is,
-    but in place of one that has lost a file, its `remake`. After a restore, see `completeness`.
+    been dropped, that takes `same_batches`. A job that is queued, running or committed is returned as it is.
+    `starting` sees to a result that is lost or out of date. After a restore, see `completeness`.
 
     A `priority` replaces that of a job which has not committed. Without one, a job keeps what it has."""
-    datasets.check_name("job", job_id)
-    check_priority(priority)
     offered, deadline = set(), time.monotonic() + etcd.patience
     reads = [Get(JOBS + job_id), Get(keys.batch(dataset), prefix=True, keys_only=True)]
     reads.append(Get(keys.pin(dataset, job_id), keys_only=True))
@@ -50,20 +49,17 @@ def submit(
     for tries in itertools.count():
         old = Job.decode(found[0]) if found else None
         if old:
-            _check_same(old, dataset, options)
+            check_same(old, dataset, options)
             if old.is_active and priority not in (None, old.priority):
                 etcd.txn([old.is_unchanged], [old.put(priority=priority)], idempotent=True)
                 found, batches, pin = etcd.txn(then=reads).reads
-                if tries < _TRIES_MAX:
+                if tries < TRIES_MAX:
                     continue
             if old.is_active or old.run in offered:
                 return old
             old = replace(old, priority=priority or old.priority)
         completeness.check_job_id(etcd, job_id)
         if old and old.state == records.COMMITTED:
-            if folders := remake.batches_for(etcd, old):
-                return _submit_remake(etcd, old, folders)
-            completeness.check_result(etcd, job_id, old.folder)
             return old
         completeness.check_dataset(etcd, dataset)
         conditions = []
@@ -74,7 +70,7 @@ def submit(
             raise catalog.damaged_pin(job_id)
         elif not batches:
             raise _empty(dataset)
-        if tries >= _TRIES_MAX:
+        if tries >= TRIES_MAX:
             raise UnavailableError(
                 f"dataset {dataset} kept changing, or etcd is damaged, and job {job_id} was not queued; try again"
             )
@@ -89,10 +85,8 @@ def submit(
         offered.add(job.run)
         conditions.append(job.is_unchanged)
         if not pin:
-            seen, are_same = datasets.census(etcd, dataset, lets_ingests_pass=tries >= _STRICT_TRIES)
-            writes += catalog.pin(dataset, job_id, options.k, seen, is_renewed=bool(old))
-            # A dataset goes with its last batch, and a job that pinned nothing could never run.
-            conditions += [Exists(keys.dataset(dataset)), *are_same]
+            are_same, pin_writes = pinning(etcd, job, window, tries, is_renewed=bool(old))
+            conditions, writes = conditions + are_same, writes + pin_writes
         try:
             outcome = etcd.txn(conditions, writes + reads, reads)
         except Unknown:
@@ -111,22 +105,21 @@ def check_priority(priority: str | None) -> None:
         raise InputError(f"priority is {priority!r}: choose low, normal or high")
 
 
-def _submit_remake(etcd: Etcd, job: Job, folders: list[str]) -> Job:
-    """Queues the remake of a committed job on the batches with these folders, unless it is under way."""
-    again = remake.of(job)
-    entry = etcd.get(JOBS + again.id)
-    if entry and not (stopped := Job.decode(entry)).is_active:
-        etcd.txn([stopped.is_unchanged], remake.forget(stopped), idempotent=True)
-    seen, are_same = datasets.census(etcd, job.dataset, lets_ingests_pass=True)
-    pin = catalog.pin(job.dataset, again.id, job.options["k"], seen | {"only": folders})
-    read = Get(JOBS + again.id)
-    writes = [*queue_writes(etcd, again, after=None), *pin, read]
-    (found,) = etcd.txn([job.is_unchanged, again.is_unchanged, *are_same], writes, [read]).reads
-    if not found:
-        raise UnavailableError(
-            f"job {job.id} or its dataset changed as its result was to be made again; try again"
-        )
-    return Job.decode(found[0])
+def pinning(
+    etcd: Etcd, job: Job, batches: Window | list[str], tries: int, *, is_renewed: bool = False
+) -> tuple[list[Clause], list[Clause]]:
+    """The conditions and the writes that give a job the live batches of a window, or those with these folders."""
+    seen, are_same = datasets.census(etcd, job.dataset, lets_ingests_pass=tries >= _STRICT_TRIES)
+    if not isinstance(batches, Window):
+        seen["only"] = batches
+    elif batches != EVERY_DAY:
+        # They are listed after the census, whose conditions then fail if one of them is dropped.
+        folders = batches.live_folders(etcd, job.dataset)
+        if "counted_at" in seen or catalog.fingerprint(folders) != seen.get("batches"):
+            seen["only"] = folders
+    writes = catalog.pin(job.dataset, job.id, job.options["k"], seen, is_renewed=is_renewed)
+    # A dataset goes with its last batch, and a job that pinned nothing could never run.
+    return [Exists(keys.dataset(job.dataset)), *are_same], writes
 
 
 def confirm_submitted(etcd: Etcd, job: Job) -> None:
@@ -166,7 +159,8 @@ def differences(job: Job, dataset: str, options: JobOptions) -> list[str]:
     return changed + [f"{name} {value}" for name, value in records.unknown_options(job.options).items()]
 
 
-def _check_same(job: Job, dataset: str, options: JobOptions) -> None:
+def check_same(job: Job, dataset: str, options: JobOptions) -> None:
+    """Raises `ConflictError` if the job has another dataset or other options."""
     if found := differences(job, dataset, options):
         raise ConflictError(
             f"job {job.id} exists with {' and '.join(found)}: choose another id, "
@@ -183,20 +177,27 @@ def follow(
 ) -> Job:
     """Returns the job once it has committed. It goes on whether or not anybody follows it.
 
-    `on_queued` is told which job is running instead. For a remake it returns the job whose result was made again.
+    `on_queued` is told which job is running instead. For a replacement it returns the job whose result that made.
     """
-    if not job.replaces:
-        return _follow(etcd, job, patience, on_progress, on_queued)
     try:
         return _follow(etcd, job, patience, on_progress, on_queued)
-    except JobFailedError as ending:  # A remake's record goes when it succeeds, too.
-        original = records.find(etcd, job.id.removesuffix(remake.SUFFIX))
-        if original.state != records.COMMITTED or not remake.is_whole(etcd, original.folder):
+    except JobFailedError as ending:
+        if not job.replaces:
+            raise
+        # A replacement's record goes when it succeeds, too.
+        owner_id = job.id.removesuffix(replacement.SUFFIX)
+        owner, _, _ = replacement.read_both(etcd, owner_id)
+        if not owner or owner.pinned > job.pinned:
+            raise JobFailedError(f"job {owner_id} was deleted") from None
+        if owner.settled_by != job.pinned and job.is_afresh:
+            stays = f"; job {owner_id} keeps its earlier result" * (owner.folder == job.replaces)
+            raise JobFailedError(f"{ending}{stays}") from None
+        if owner.settled_by != job.pinned:
             raise UnavailableError(
-                f"a part of the result of job {original.id} is still lost: {ending}"
+                f"a part of the result of job {owner_id} is still lost: {ending}"
             ) from None
-    catalog.confirm_sealed(etcd, original.folder)
-    return original
+    catalog.confirm_sealed(etcd, owner.folder)
+    return owner
 
 
 def _follow(
@@ -295,18 +296,26 @@ def forecast(etcd: Etcd, dataset: str, options: JobOptions, patience: float) -> 
     return entry.value
 
 
-def cancel(etcd: Etcd, job_id: str) -> str:
-    """Once this returns, the job cannot commit unless it is run again. Returns its state."""
-    while (job := records.find(etcd, job_id)).is_active:
-        leave = suspension.suspend if job.spec and not job.replaces else catalog.abandon_folder
-        writes = [job.put(state=records.CANCELLED), *leave(job.folder)]
-        if etcd.txn([job.is_unchanged], writes, idempotent=True).succeeded:
-            _confirm_ended(etcd, job, may_stay=True)
-            return records.CANCELLED
-    if job.state == records.COMMITTED:
-        raise ConflictError(f"job {job_id} has already committed; `kestrel delete {job_id}` removes it")
-    _confirm_ended(etcd, job, may_stay=True)
-    return job.state
+def cancel(etcd: Etcd, job_id: str) -> Job:
+    """Once this returns, the job cannot commit unless it is run again. Returns it as it has stopped.
+
+    For a committed job that is being run afresh, it stops the replacement, so the result stays.
+    """
+    while True:
+        job, again, unchanged = replacement.read_both(etcd, job_id)
+        if not job:
+            raise NoSuchJob.of(job_id)
+        if again and again.is_afresh and again.replaces == job.folder:
+            job = again
+        if job.state == records.COMMITTED:
+            raise ConflictError(f"job {job_id} has already committed; `kestrel delete {job_id}` removes it")
+        if job.is_active:
+            leave = suspension.suspend if job.spec else catalog.abandon_folder
+            job = replace(job, state=records.CANCELLED)
+            if not etcd.txn(unchanged, [job.put(), *leave(job.folder)], idempotent=True).succeeded:
+                continue
+        _confirm_ended(etcd, job, may_stay=True)
+        return job
 
 
 def _confirm_ended(etcd: Etcd, job: Job, *, may_stay: bool) -> None:
@@ -321,14 +330,24 @@ def _confirm_ended(etcd: Etcd, job: Job, *, may_stay: bool) -> None:
 
 def delete(etcd: Etcd, job_id: str) -> None:
     """Forgets a job, stopping it if it runs. Its files are collected soon after."""
-    job = records.find(etcd, job_id)
-    if job.state == records.COMMITTED:
-        with contextlib.suppress(NotFoundError):
-            delete(etcd, job_id + remake.SUFFIX)
+    delete_exactly(etcd, records.find(etcd, job_id))
+
+
+def delete_exactly(etcd: Etcd, job: Job) -> bool:
+    """Deletes this job with its replacement, and none that has taken its id since. False if it had gone already."""
+    was_there = False
     while True:
-        writes = [Delete(JOBS + job_id), Delete(PROGRESS + job_id)]
-        writes += catalog.delete_result(job_id, job.dataset, job.folder, job.state == records.COMMITTED)
-        outcome = etcd.txn([job.is_unchanged], writes, [Get(JOBS + job_id)], idempotent=True)
-        if outcome.succeeded or not outcome.reads[0] or outcome.reads[0][0].created != job.pinned:
-            return _confirm_ended(etcd, job, may_stay=False)
-        job = Job.decode(outcome.reads[0][0])
+        now, again, unchanged = replacement.read_both(etcd, job.id)
+        if not now or now.pinned != job.pinned:
+            break
+        job, was_there = now, True
+        if etcd.txn(unchanged, deletion(job) + (deletion(again) if again else []), idempotent=True).succeeded:
+            break
+    _confirm_ended(etcd, job, may_stay=False)
+    return was_there
+
+
+def deletion(job: Job) -> list[Clause]:
+    """The writes that forget a job and give up its files. They need the condition `job.is_unchanged`."""
+    catalogued = catalog.delete_result(job.id, job.dataset, job.folder, job.state == records.COMMITTED)
+    return [Delete(JOBS + job.id), Delete(PROGRESS + job.id), *catalogued]

@@ -20,7 +20,7 @@ from kestrel.cluster.catalog.records import Job
 from kestrel.cluster.context import Context
 from kestrel.cluster.errors import Garbled
 from kestrel.cluster.etcd import Clause, Entry, Get, Leadership, Modified, Put, request_bytes_max
-from kestrel.cluster.jobs import disk_room, question, remake, resumption, sizing, staffing
+from kestrel.cluster.jobs import disk_room, question, replacement, resumption, sizing, staffing
 from kestrel.cluster.jobs.client import queue_writes
 from kestrel.cluster.jobs.commit import commit_writes, have_vanished, wait_at_the_gate
 from kestrel.cluster.jobs.early_check import EarlyCheck
@@ -92,6 +92,7 @@ class Execution:
         if is_new:
             spec = self._spec(snapshot, job.options, excluded)
             spec["earlier_bytes"] = sum(job.earlier_runs.values())
+            spec = replacement.spec_for(self._etcd, job, spec)
             job = replace(job, state=records.RUNNING, started=time.time(), spec=spec)
         elif is_takeover:
             job = job.after_lost_turn(records.history(self._etcd, job.id))
@@ -159,7 +160,7 @@ class Execution:
                 with contextlib.suppress(KestrelError):
                     reason += repeats().listed()
         tasks_done = json.loads(driver.schedule.progress())["history"]["tasks_done"]
-        self.fail(job, reason, suspends=resumption.survives(job, failure, tasks_done) and not job.replaces)
+        self.fail(job, reason, suspends=resumption.survives(job, failure, tasks_done))
 
     def _resumed(self, job: Job, snapshot: Snapshot) -> Job | None:
         """The job once it runs in its suspended folder again. None if its turn is over, or it must start afresh."""
@@ -291,6 +292,7 @@ class Execution:
             catalog.new_folder("job"),
             submitted=job.submitted,
             replaces=job.replaces,
+            is_afresh=job.is_afresh,
             priority=job.priority,
             keeps_place=True,
         )
@@ -330,11 +332,11 @@ class Execution:
         is then still running, so the coordinator takes it up again, and makes the missing copies.
         """
         wait_at_the_gate(self._context)
-        owner = remake.original(self._etcd, job) if job.replaces else job
-        if not owner or (job.replaces and remake.is_whole(self._etcd, owner.folder)):
-            # The result was deleted, or its holders are back, and somebody may be reading it.
-            writes = remake.forget(job) + catalog.abandon_folder(job.folder)
-            self._etcd.txn(self._guards(job), writes, idempotent=True)
+        owner = replacement.original(self._etcd, job) if job.replaces else job
+        store = self._detector.store
+        if not owner or (job.replaces and not replacement.is_needed(store, self._etcd, owner, job)):
+            conditions, writes = replacement.withdrawal(owner, job)
+            self._etcd.txn(self._guards(job) + conditions, writes, idempotent=True)
             return None
         if reason := completeness.against_commit(self._context, owner.id, job.dataset, job.folder):
             # Its snapshot may lack a batch, so a retry takes a new one.
@@ -356,7 +358,7 @@ class Execution:
             report["repeats"] = left_out
         if features := next((batch.features for batch in snapshot.batches if batch.features), None):
             report["features"] = list(features)
-        owner, given_up = remake.succession(owner, job, report["digest"]) if job.replaces else (job, [])
+        owner, given_up = replacement.succession(owner, job, report["digest"]) if job.replaces else (job, [])
         result = Result(owner.id, job.dataset, job.folder, snapshot.points, job.spec["k"], snapshot.revision)
         writes = given_up + commit_writes(
             owner, result, files, report, request_bytes_max(self._context.config)

@@ -44,9 +44,26 @@ _SPAN_ROWS_MAX = 1 << 21
 _PURPOSE = "verify"
 
 
+@contextlib.contextmanager
+def on_one_result(etcd: Etcd, job: str) -> Iterator[None]:
+    """Surrounds a verification. Its passes each look the result up, so none of its verdicts holds across a replacement."""
+    folder = catalog.committed(etcd, job)[0].folder
+
+    def check_unchanged() -> None:
+        if catalog.committed(etcd, job)[0].folder != folder:
+            raise UnavailableError(f"the result of job {job} was replaced as it was verified; try again")
+
+    try:
+        yield
+    except KestrelError as error:
+        if not isinstance(error, UnavailableError):
+            check_unchanged()
+        raise
+    check_unchanged()
+
+
 def request(config: Config, etcd: Etcd, job: str, effort: dict, show: Show) -> dict:
     """The fields of the job's `Verdict`, given those of an `Effort`. Raises what the check raised."""
-    catalog.committed(etcd, job)
     with Session(etcd, _REQUEST_LEASE_SECONDS) as session:
         key, attended = f"{REQUESTS}{session.id:x}", time.monotonic()
         etcd.put(key, {"job": job, **effort}, session.id)

@@ -1,0 +1,218 @@
+"""What `run` does, for the command and for Python: it finds or queues the job that gives the result asked for.
+
+Nothing here deletes a result. One that is out of date, or has lost a file, stays until its `replacement` commits.
+Each step is one transaction that compares the records on which it was decided, and is decided anew if that fails.
+"""
+
+import contextlib
+import time
+from collections.abc import Iterable
+from dataclasses import asdict, dataclass, replace
+
+from kestrel._native import StoreClient
+from kestrel.cluster import membership
+from kestrel.cluster.catalog import catalog, datasets, records
+from kestrel.cluster.catalog.records import JOBS, Job
+from kestrel.cluster.copy_check import ONE_COPY, Finding, Verdict, check_folder
+from kestrel.cluster.errors import Garbled, Unknown
+from kestrel.cluster.etcd import Clause, Etcd, Get
+from kestrel.cluster.jobs import client, replacement, resumption
+from kestrel.cluster.jobs.window import EVERY_DAY, Window
+from kestrel.cluster.restore import completeness
+from kestrel.core.options import JobOptions, has_first_scores
+from kestrel.errors import (
+    DataLostError,
+    InputError,
+    JobFailedError,
+    NotCommittedError,
+    NotFoundError,
+    UnavailableError,
+)
+
+
+@dataclass(frozen=True)
+class Request:
+    """The arguments of one `run`."""
+
+    job_id: str
+    dataset: str
+    options: JobOptions
+    same_batches: bool = False
+    afresh: bool = False
+    priority: str | None = None
+    window: Window = EVERY_DAY
+
+    def __post_init__(self) -> None:
+        datasets.check_name("job", self.job_id)
+        client.check_priority(self.priority)
+        if self.afresh and self.same_batches:
+            raise InputError("a job cannot both start afresh and keep its batches; ask for one of them")
+
+
+def start(store: StoreClient, etcd: Etcd, request: Request) -> Job:
+    """Returns the job to follow, which may be a replacement. If it has committed, its result can be read."""
+    deadline = None
+    for tries in range(client.TRIES_MAX):
+        attempt = _Attempt(store, etcd, request, tries)
+        try:
+            job = attempt.step()
+        except Unknown as error:
+            deadline = deadline or time.monotonic() + etcd.patience
+            if not attempt.has_written or isinstance(error, Garbled) or time.monotonic() > deadline:
+                raise
+            continue
+        if job:
+            client.confirm_submitted(etcd, job)
+            return job
+    raise UnavailableError(
+        f"job {request.job_id} or its dataset kept changing, or etcd is damaged; try again"
+    )
+
+
+class _Attempt:
+    """One reading of a job and its replacement. A method that returns None asks for another."""
+
+    def __init__(self, store: StoreClient, etcd: Etcd, request: Request, tries: int) -> None:
+        self._store, self._etcd, self._request, self._tries = store, etcd, request, tries
+        self._job, self._again, self._unchanged = replacement.read_both(etcd, request.job_id)
+        self.has_written = False
+
+    def step(self) -> Job | None:
+        job, request = self._job, self._request
+        try:
+            if job and job.state == records.COMMITTED:
+                return self._see_to_result(job)
+            if job and (live := self._batches_wanted(job)) and not self._can_go_on(job, live):
+                return self._give_up(job)
+        except (NotFoundError, NotCommittedError, JobFailedError, DataLostError):
+            # A commit or a deletion in between takes away the pin, the report or the files that were being read.
+            if self._etcd.txn(self._unchanged).succeeded:
+                raise
+            return None
+        return client.submit(
+            self._etcd,
+            request.job_id,
+            request.dataset,
+            request.options,
+            # A job that may go on afresh lacks only batches from before its window.
+            same_batches=request.same_batches or request.afresh,
+            priority=request.priority,
+            window=request.window,
+        )
+
+    def _see_to_result(self, job: Job) -> Job | None:
+        etcd, request, again = self._etcd, self._request, self._again
+        if again and again.replaces != job.folder:
+            return self._give_up(again)
+        if live := self._batches_wanted(job):
+            report = catalog.committed(etcd, job.id)[1]
+            if self._in_window(zip(report["batches"], report["batch_folders"], strict=True)) != live:
+                if again and not (again.is_afresh and self._can_go_on(again, live)):
+                    return self._give_up(again)
+                return self._go_on_with(again) if again else self._queue(job)
+            client.check_same(job, request.dataset, request.options)
+            if again and again.is_afresh:  # The batches have changed back.
+                return self._give_up(again)
+        elif again and again.is_afresh and again.is_active:
+            return self._go_on_with(again)
+        client.check_same(job, request.dataset, request.options)
+        return self._see_to_files(job)
+
+    def _see_to_files(self, job: Job) -> Job | None:
+        """The job itself if the nodes read its result back, and otherwise its remake."""
+        again = self._again
+        completeness.check_job_id(self._etcd, job.id)
+        finding = check_folder(self._store, self._etcd, job.folder, ONE_COPY)
+        if finding.verdict is Verdict.YES:
+            return job
+        folders = self._batches_to_remake(job, finding)
+        if again and (again.is_afresh or not (again.is_active or resumption.is_possible(self._etcd, again))):
+            return self._give_up(again)
+        return self._go_on_with(again) if again else self._queue(job, remakes_from=folders)
+
+    def _batches_wanted(self, job: Job) -> set[str]:
+        """The folders that the job must have in its window. Empty if it is to keep those that it has.
+
+        It raises if no new job could run, so that nothing is given up in vain.
+        """
+        request = self._request
+        if not request.afresh or job.dataset != request.dataset:
+            return set()
+        completeness.check_job_id(self._etcd, job.id)
+        completeness.check_dataset(self._etcd, job.dataset)
+        return set(request.window.live_folders(self._etcd, job.dataset))
+
+    def _in_window(self, batches: Iterable[tuple[str, str]]) -> set[str]:
+        """The folders of a job's batches, less those before the window, which may have expired since it began."""
+        compared = Window(since=self._request.window.since)
+        return {folder for name, folder in batches if compared.includes(name)}
+
+    def _can_go_on(self, job: Job, live: set[str]) -> bool:
+        """Whether a job that has not committed has these batches, and is running or can be resumed."""
+        is_same = not client.differences(job, self._request.dataset, self._request.options)
+        if not job.is_active and not (is_same and resumption.is_possible(self._etcd, job)):
+            return False
+        own = catalog.snapshot(self._etcd, job.dataset, job.id).batches
+        return self._in_window((batch.name, batch.folder) for batch in own) == live
+
+    def _batches_to_remake(self, job: Job, finding: Finding) -> list[str]:
+        """The folders of a result's batches. If it cannot be made from them, this says what has become of it."""
+        report = catalog.committed(self._etcd, job.id)[1]
+        folders: list[str] = report.get("batch_folders", [])
+        if has_first_scores(report):
+            obstacle = "its scores are of an earlier release's definition"
+        elif not folders or not self._batches_within_reach(job.dataset).issuperset(folders):
+            obstacle = "a batch of it was dropped or cannot be read"
+        else:
+            return folders
+        remedy = f"`kestrel delete {job.id}` and run it again"
+        if finding.verdict is Verdict.LOST:
+            raise DataLostError(
+                f"job {job.id} has committed, but every copy of a part of its result is gone, and {obstacle}; {remedy}"
+            )
+        nodes = " or ".join(finding.silent[:5]) or "the nodes that may have it"
+        raise UnavailableError(
+            f"job {job.id} has committed, but a part of its result cannot be read from {nodes}, and {obstacle}: "
+            f"start them and try again, or if they are gone for good, {remedy}"
+        )
+
+    def _batches_within_reach(self, dataset: str) -> set[str]:
+        """The folders of the live batches whose shards each have a holder that is up. The remake is what reads them."""
+        with contextlib.suppress(NotFoundError):
+            now, members = catalog.snapshot(self._etcd, dataset), membership.members(self._etcd).keys()
+            cut_off = {shard.folder for shard in now.shards if members.isdisjoint(shard.file.nodes)}
+            return {batch.folder for batch in now.batches} - cut_off
+        return set()
+
+    def _queue(self, job: Job, remakes_from: list[str] | None = None) -> Job | None:
+        request = self._request
+        again = Job(
+            job.id + replacement.SUFFIX,
+            job.dataset,
+            asdict(request.options),
+            catalog.new_folder("job"),
+            submitted=time.time(),
+            priority=request.priority or job.priority,
+            replaces=job.folder,
+            is_afresh=not remakes_from,
+        )
+        conditions, pin = client.pinning(self._etcd, again, remakes_from or request.window, self._tries)
+        return self._write([*client.queue_writes(self._etcd, again, after=None), *pin], conditions)
+
+    def _go_on_with(self, again: Job) -> Job | None:
+        client.check_same(again, self._request.dataset, self._request.options)
+        wanted = replace(again, priority=self._request.priority or again.priority)
+        if not again.is_active:
+            return self._write(resumption.requeued(self._etcd, wanted)[1])
+        return again if wanted == again else self._write([wanted.put()])
+
+    def _give_up(self, uncommitted: Job) -> Job | None:
+        self._write(client.deletion(uncommitted))
+        return None
+
+    def _write(self, writes: list[Clause], conditions: Iterable[Clause] = ()) -> Job | None:
+        """Returns the replacement as the writes leave it, unless they were refused."""
+        self.has_written = True
+        read = Get(JOBS + self._request.job_id + replacement.SUFFIX)
+        outcome = self._etcd.txn([*self._unchanged, *conditions], [*writes, read])
+        return Job.decode(outcome.reads[0][0]) if outcome.succeeded and outcome.reads[0] else None
