@@ -232,7 +232,7 @@ def test_the_lists_of_the_top_outliers_are_always_compared(forgery, rank):
 
 
 @pytest.mark.parametrize(
-    "points", [[[1.0]], [[1.0], [1.0]], [[3e38] * 4, [-3e38] * 4, [0.0] * 4], cloud() * 1e-43]
+    "points", [[[1.0]], [[1.0], [1.0]], [[3e38] * 4, [-3e38] * 4, [0.0] * 4], cloud() * 1e-36]
 )
 def test_the_true_scores_of_extreme_points_pass(tmp_path, points):
     np.save(source := str(tmp_path / "in.npy"), np.float32(points))

@@ -44,7 +44,7 @@ def test_the_default_score_is_the_same_at_any_scale(exponent, options):
     ],
 )
 def test_scores_that_no_scale_can_save_are_refused(scores, points):
-    with pytest.raises(InputError, match="neighbours lie from .* which float32 cannot hold"):
+    with pytest.raises(InputError, match="float32 cannot hold .*; scale the points"):
         kestrel.knn(points, 10, scores=scores)
 
 

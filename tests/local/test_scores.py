@@ -159,10 +159,42 @@ def test_about_one_point_in_s_scores_s_or_more():
 
 @pytest.mark.parametrize("scoring", ["combined", "k-distance", "scikit-learn"])
 @pytest.mark.parametrize(
-    "points", [[[1.0]], [[1.0], [1.0]], [[3e38] * 4, [-3e38] * 4, [0.0] * 4], [[0], [1e-44], [1]]]
+    "points", [[[1.0]], [[1.0], [1.0]], [[8e37] * 4, [-8e37] * 4, [0.0] * 4], [[0], [1e-44], [1]]]
 )
 def test_every_score_is_a_number(points, scoring):
     assert np.isfinite(kestrel.knn(np.float32(points), scores=scoring).scores).all()
+
+
+def with_far_rows(points, value):
+    points[0, :2] = points[1, 2:5] = value
+    return points
+
+
+@pytest.mark.parametrize(
+    ("scoring", "points"),
+    [
+        ("lof", with_far_rows(100 * cloud(500, 6), 3e38)),
+        ("k-distance", with_far_rows(cloud(500, 6), 3e38)),
+        ("lof", with_far_rows(1e-6 * cloud(500, 6), 1e36)),
+        ("combined", 1e-40 * cloud(500, 6)),
+    ],
+)
+def test_scores_that_float32_would_change_are_refused(scoring, points):
+    with pytest.raises(kestrel.errors.InputError, match="float32 cannot hold"):
+        kestrel.knn(np.float32(points), scores=scoring)
+
+
+def test_points_beyond_the_largest_float_share_the_first_rank():
+    scores = kestrel.knn(np.float32(with_far_rows(cloud(500, 6), 3e38)), scores=True).scores
+    assert scores[0] == scores[1] == pytest.approx(0.75 * 500, rel=1e-3) and scores[0] > scores[2:].max()
+
+
+@pytest.mark.parametrize("places", [[0, -0.001, 0.001], [-0.001, 0, 0.001]])
+def test_a_groups_width_does_not_depend_on_its_ids(places):
+    points = np.float32(cloud(5000, 8))
+    points[:300] = np.repeat(places, 100)[:, None] * np.eye(8)[0]
+    (group,) = kestrel.knn(points, scores=True).report["duplicate_groups"]
+    assert (group["points"], group["k_distance"]) == (300, pytest.approx(0.002))
 
 
 def with_replaying_bots(jitter: float) -> np.ndarray:

@@ -22,6 +22,9 @@ pub struct JobSpec {
     /// Whether the ids are signed, and some are below zero. See [`Self::id_flip`].
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub has_negative_ids: bool,
+    /// Whether the points are float64 in this process's memory, so that the caller can scale them.
+    #[serde(skip)]
+    pub is_float64: bool,
     /// The input is cut into this many shards, each small enough for one task.
     pub shards: u32,
     /// With these, the result has a row for each query instead of each point.

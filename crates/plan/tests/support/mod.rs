@@ -147,6 +147,7 @@ pub fn cluster_job(dim: usize, points: u64, shards: u32, workers: u32) -> JobSpe
         sample_rows_max: None,
         explain: false,
         has_negative_ids: false,
+        is_float64: false,
         pace: None,
     }
 }

@@ -155,15 +155,18 @@ pub fn merge(
         }
     }
 
-    let mut groups = FxHashMap::default();
-    for (place, set) in sets.iter().enumerate() {
-        let first = components.root(place as u32) as usize;
-        let (group, ids) = groups.entry(first).or_insert_with(|| (set.clone(), Vec::new()));
-        ids.push(set.id);
-        if first != place {
-            group.points += set.points;
-            group.k_distance = group.k_distance.max(set.k_distance).max(distance(first, place, dim));
-        }
+    let mut members: FxHashMap<u32, Vec<usize>> = FxHashMap::default();
+    for place in 0..sets.len() {
+        members.entry(components.root(place as u32)).or_default().push(place);
     }
-    Ok(groups.into_values().collect())
+    let merged = |places: Vec<usize>| {
+        let mut group = sets[places[0]].clone();
+        for (at, &place) in places.iter().enumerate().skip(1) {
+            group.points += sets[place].points;
+            let widths = places[..at].iter().map(|&other| distance(other, place, dim));
+            group.k_distance = widths.fold(group.k_distance.max(sets[place].k_distance), f32::max);
+        }
+        (group, places.iter().map(|&place| sets[place].id).collect())
+    };
+    Ok(members.into_values().map(merged).collect())
 }

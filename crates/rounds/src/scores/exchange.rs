@@ -14,7 +14,7 @@ use super::fingerprints::{candidates, fingerprint_bits, hash, request, resolve};
 use super::number_table::{ABSENT, NumberTable};
 use super::ranks::histogram;
 use super::wants::owners;
-use super::{RowGroup, damaged, open_rows, read_state, row_groups, scoring, sort_by_key};
+use super::{RowGroup, damaged, open_rows, out_of_range, read_state, row_groups, scoring, sort_by_key};
 use crate::Context;
 
 /// The low bits that are dropped from a neighbour's k-distance. Four bits of its fraction remain, so it is good to
@@ -46,7 +46,10 @@ pub fn ask(context: Context) -> Result<TaskOutput> {
             0 => vec![0.0; group.rows.len()],
             _ => group.file.last_distances(group.number, k).map_err(damaged)?,
         };
-        // A distance can be too large for a float32, but a ratio of infinities would be no score.
+        if scoring(context) != Scoring::Combined && k_distances.contains(&f32::INFINITY) {
+            return Err(out_of_range("the distance from some point to its neighbours"));
+        }
+        // The combined score is a rank, and such points share the first. A ratio of infinities would have none.
         k_distances.iter_mut().for_each(|distance| *distance = distance.min(f32::MAX));
         let mut ids = group.file.ids(group.number).map_err(damaged)?;
         context.spec.id_flip().apply(&mut ids);

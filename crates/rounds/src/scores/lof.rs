@@ -9,7 +9,7 @@ use kestrel_task::Result;
 use kestrel_task::messages::{CANDIDATES, Numbers, REACHABILITIES, Reachabilities};
 use rayon::prelude::*;
 
-use super::{RowGroup, damaged, open_rows, read_state, row_groups};
+use super::{RowGroup, damaged, open_rows, out_of_range, read_state, row_groups};
 use crate::Context;
 
 /// scikit-learn adds this to every mean reachability distance, so that none is zero.
@@ -18,7 +18,7 @@ const REACHABILITY_FLOOR: f64 = 1e-10;
 /// The mean reachability distance of one list. `k_distances` is indexed by its slots.
 pub fn reachability(slots: &[u32], distances: &[f32], k_distances: &[f32]) -> f32 {
     let each = slots.iter().zip(distances).map(|(&slot, distance)| distance.max(k_distances[slot as usize]));
-    ((each.map(f64::from).sum::<f64>() / slots.len() as f64) as f32).min(f32::MAX)
+    (each.map(f64::from).sum::<f64>() / slots.len() as f64) as f32
 }
 
 /// Tells each asking region the reachabilities of its candidates.
@@ -42,10 +42,15 @@ pub fn factors(context: Context, mut reachabilities: Vec<f32>, dictionaries: &[N
     let factors = |(group, Numbers(numbers)): (&RowGroup, &Numbers)| {
         let densities = Vec::from_iter(numbers.iter().map(|&number| 1.0 / guarded(number as usize)));
         let slots = group.file.slots(group.number).map_err(damaged)?;
-        Ok(Vec::from_iter(slots.chunks(k).zip(group.rows.clone()).map(|(slots, number)| {
+        let factors = Vec::from_iter(slots.chunks(k).zip(group.rows.clone()).map(|(slots, number)| {
             let sum: f64 = slots.iter().map(|&slot| densities[slot as usize]).sum();
-            ((sum * guarded(number) / k as f64) as f32).min(f32::MAX)
-        })))
+            (sum * guarded(number) / k as f64) as f32
+        }));
+        if factors.contains(&f32::INFINITY) {
+            Err(out_of_range("the lof of some point"))
+        } else {
+            Ok(factors)
+        }
     };
     Ok(row_groups(&files).par_iter().zip(dictionaries).map(factors).collect::<Result<Vec<_>>>()?.concat())
 }

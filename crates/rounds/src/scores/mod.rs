@@ -102,6 +102,13 @@ fn sort_by_key<T: Send, K: Ord>(values: &mut [T], key: impl Fn(&T) -> K + Sync) 
     }
 }
 
+/// The refusal of points whose scores would not follow their definition, since float32 cannot hold `what`.
+fn out_of_range(what: &str) -> TaskError {
+    TaskError::BadInput(format!(
+        "float32 cannot hold {what}, so the scores would be wrong; scale the points, or drop or clip the extreme values"
+    ))
+}
+
 fn damaged(error: impl std::fmt::Display) -> TaskError {
     TaskError::Malformed(format!("result file: {error}"))
 }

@@ -11,12 +11,15 @@ use rustc_hash::FxHashMap;
 
 use super::duplicates::send_excess;
 use super::groups::largest_groups;
-use super::{ROWS, read_state, scoring};
+use super::{ROWS, out_of_range, read_state, scoring};
 use crate::Context;
 
 /// The job's *usual* k-distance is exceeded by one in this many of those that are not zero. The median would
 /// be that of the near-duplicates wherever they are most of the data.
 const SCALE_RARITY: u64 = 10;
+
+/// Below this usual k-distance, that of a near-duplicate is subnormal, and its leading bits no longer give it to 3%.
+const SCALE_MIN: f32 = 32.0 * f32::MIN_POSITIVE;
 
 /// The far, the local and the beside measure fill any top list in these proportions.
 const SHARES: [f64; 3] = [0.75, 0.25, 0.125];
@@ -78,7 +81,11 @@ pub fn scale(context: Context) -> Result<TaskOutput> {
     let Ranking { histogram, above } = Ranking::new(sum(parts.iter().map(|(_, part)| part)));
     let total = histogram.counts.iter().sum::<u64>();
     let bin = histogram.first + above.partition_point(|&above| above * SCALE_RARITY > total) as u32;
-    SCALE.write(context.files, [(0, f32::from_bits(bin << BIN_SHIFT))])?;
+    let scale = f32::from_bits(bin << BIN_SHIFT);
+    if total > 0 && scale < SCALE_MIN && scoring(context) == Scoring::Combined && !context.spec.is_float64 {
+        return Err(out_of_range("distances as small as most of these"));
+    }
+    SCALE.write(context.files, [(0, scale)])?;
     Ok(TaskOutput::default())
 }
 

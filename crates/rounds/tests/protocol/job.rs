@@ -109,6 +109,7 @@ pub fn spec(k: usize, regions: Option<u32>) -> JobSpec {
         sample_rows_max: None,
         explain: false,
         has_negative_ids: false,
+        is_float64: false,
         pace: None,
     }
 }

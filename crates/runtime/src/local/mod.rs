@@ -126,6 +126,7 @@ pub fn run(
         points: input.rows(),
         metric: input.metric(),
         has_negative_ids: [input].into_iter().chain(queries).any(Dataset::has_negative_ids),
+        is_float64: [input].into_iter().chain(queries).any(Dataset::is_float64),
         shards: 0,
         queries: queries.map(|queries| QuerySet { rows: queries.rows(), first_shard: 0 }),
         regions: options.regions,
@@ -164,8 +165,7 @@ pub fn run(
     let scratch = Scratch::new(folder, budget.shelf_bytes);
     let (started, failed) = (Instant::now(), AtomicBool::new(false));
     let cache = Cache::default();
-    let is_float64 = input.is_float64() || queries.is_some_and(Dataset::is_float64);
-    let is_unplanned = is_float64 || matrices.is_some() && kestrel_rounds::needs_no_plan(&spec);
+    let is_unplanned = spec.is_float64 || matrices.is_some() && kestrel_rounds::needs_no_plan(&spec);
     let job = Job {
         unplanned: is_unplanned.then_some((input, queries)),
         shards,
