@@ -54,7 +54,7 @@ def of_column(column, text):
 @pytest.mark.parametrize(
     "text",
     [
-        "#1   \n #2\n#3",
+        "#1   \n #2,\n#3",
         "#1\n" * 30 + "#2\nNAME\n#3\n",
         "Frozen cards\nExported,2027-01-08\n\nNAME\n#1\n#2\n#3\n",
         "#1\nNAME,score\n#2,9\n#3,8\n",

@@ -109,7 +109,7 @@ def _from_text(text: str, path: str, column: str) -> list[Cell]:
     words = [list(map(_folded, row[0].split())) for row in rows[:2]]
     is_headed = [_folded(column) in each for each in words] == [True, False]
     for row in rows:
-        if is_headed or len(row) > 1 or re.search(f"[{_SEPARATORS}]", row[0]) or _LIKE_A_TABLE.search(row[0]):
+        if is_headed or any(row[1:]) or re.search(f"[{_SEPARATORS}]", row[0]) or _LIKE_A_TABLE.search(row[0]):
             raise InputError(
                 f"{path} has several columns, as in {','.join(row)!r}, and none is headed {column}; save it as CSV with that header"
             )
@@ -156,11 +156,11 @@ def _header(line: str, path: str, column: str) -> _Header | None:
     return None
 
 
-def _titles(line: str, header: _Header, path: str) -> list[Title]:
+def _titles(line: str, header: _Header, path: str) -> list[Cell]:
     """What a line above the first header may stand for. It may be of another file, to which this one was added."""
     cells = [cell.strip() for cell in max((_split(line, each) for each in _SEPARATORS), key=len)]
     if len(filled := list(filter(None, cells))) < 2:
-        return list(map(Title, filled))
+        return [(Cell if re.fullmatch(r"\d+([.,]\d+)?(E\+\d+)?", cell) else Title)(cell) for cell in filled]
     possible = [cells[0], *([cells[header.place]] if len(cells) == len(header.names) else [])]
     if any(map(_LIKE_A_CARD.fullmatch, possible)):
         raise InputError(

@@ -1,0 +1,13 @@
+# A group's width depended on its lowest id
+
+**Found by** an independent check of the scores.
+
+**How it showed.** Three repeated vectors in a row, 0.001 apart, had a `k_distance` of 0.001 or 0.002, according to which had the lowest id.
+
+**Cause.** Each linked set was measured only from the group's first.
+
+**Fix.** Every pair of its anchors is measured.
+
+**Test.** `test_a_groups_width_does_not_depend_on_its_ids` in `tests/local/test_scores.py`.
+
+**Cost.** At most 8.4 million distances in one task, for one group of 4,096 sets. Committed results keep their widths.
