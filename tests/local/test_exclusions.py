@@ -3,7 +3,9 @@
 import csv
 import io
 
+import kestrel
 import numpy as np
+import pandas as pd
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
@@ -11,6 +13,7 @@ from kestrel import cli
 
 FORMULAS = ["=SUM(1,1)", "+cmd|' /C calc'!A0", "-2+3", "@SUM(A1)", " =A1", "\t=A1 ", "'=A2", "=x\ncard\n"]
 TOKENS = ["-aB3x", "+aB/3x==", "@shop", "-1.5", "-", "a=b", "'quoted'"]
+LONG = 4111_1111_1111_1000
 ROWS = len(FORMULAS + TOKENS)
 
 
@@ -20,6 +23,8 @@ def result(tmp_path_factory):
     kept = {
         "card": list(range(ROWS)),
         "code": [f" C{row}".ljust(8, " \xa0"[row % 2]) for row in range(ROWS)],
+        "long": [str(LONG + row) for row in range(ROWS)],
+        "time": pa.array(range(ROWS), pa.time64("ns")),
         "=shop": FORMULAS + TOKENS,
     }
     vectors = list(np.random.default_rng(0).random((ROWS, 3), np.float32))
@@ -91,12 +96,28 @@ def test_a_file_whose_cards_are_in_doubt_is_refused(left_out, column, text):
         "--exclude=code=absent.csv",
         "--exclude=code=C1,C2",
         "--where=code!=@frozen",
+        f"--where=long!='{LONG}'",
+        f"--where=long!= {LONG}",
+        f"--where=long=={LONG}",
         "--where=code != C1 AND id != 4",
         "--where=code!=C1 and amount>4",
     ],
 )
 def test_an_option_that_would_leave_nothing_out_is_refused(left_out, option):
     assert left_out(option, "C1\n") is None
+
+
+def test_values_from_python_are_honoured_or_refused(result):
+    def left_out(**ranking):
+        return set(range(ROWS)) - set(kestrel.outliers(result, **ranking)["id"].to_pylist())
+
+    assert left_out(exclude={"long": pd.Series([LONG + 1, None, LONG + 2])}) == {1, 2}
+    assert left_out(exclude={"time": pa.array([3], pa.time64("ns"))}) == {3}
+    assert left_out(where={"card": iter([1, 2])}, new_since=result) == set(range(ROWS))
+    assert len(kestrel.explain(result, {"card": iter([1])}))
+    for values in pd.DataFrame({"long": [str(LONG)]}), np.float32([LONG]), [1e3 * LONG], f"@{__file__}":
+        with pytest.raises(kestrel.errors.InputError):
+            left_out(exclude={"long": values})
 
 
 def test_text_stays_text_in_a_spreadsheet(result, left_out, tmp_path):

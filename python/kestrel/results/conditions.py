@@ -33,6 +33,12 @@ _MEAN_TIME = re.compile(r"(.+)([+-])(\d\d):([0-5]\d):([0-5]\d)")
 _PADDING = r"\A{0}|{0}\z".format(r"(\s|\xc2\xa0|\xe3\x80\x80)+")
 
 
+class _Unquoted(str):
+    """What the user may have meant by a value that is taken to the letter."""
+
+    __slots__ = ()
+
+
 class Condition(NamedTuple):
     """With `=` a row must have one of the values, and with `!=` none. An order has one value."""
 
@@ -41,16 +47,16 @@ class Condition(NamedTuple):
     values: list[Any]
 
     def __str__(self) -> str:
-        shown = [str(value) for value in self.values if value is not None]
+        shown = [str(value) for value in self.values if not isinstance(value, _Unquoted | None)]
         listed = " or ".join(shown) if len(shown) <= 5 else f"one of {len(shown):,} values"
         return f"{self.column} {'is not' if self.operator == '!=' else self.operator} {listed}"
 
 
 def conditions(where: Where, exclude: Mapping[str, Any] | None, names: Sequence[str]) -> list[Condition]:
     """All that a row must pass, in a result that keeps the columns `names`."""
-    found = [Condition(name, "!=", _listed(given)) for name, given in (exclude or {}).items()]
+    found = [Condition(name, "!=", _listed(name, given)) for name, given in (exclude or {}).items()]
     if isinstance(where, Mapping):
-        return [Condition(name, "=", _listed(given)) for name, given in where.items()] + found
+        return [Condition(name, "=", _listed(name, given)) for name, given in where.items()] + found
     parsed = [_parse(text, names) for text in ([where] if isinstance(where, str) else where or ())]
     allowed: dict[str, list[Any]] = {}
     for each in parsed:
@@ -59,7 +65,18 @@ def conditions(where: Where, exclude: Mapping[str, Any] | None, names: Sequence[
     return conditions(allowed, None, names) + [each for each in parsed if each.operator != "="] + found
 
 
-def _listed(given: Any) -> list[Any]:
+def reusable(where: Where) -> Where:
+    """The same, with a list for each iterator, which a first reading would use up."""
+    if isinstance(where, Mapping):
+        return {name: _listed(name, given) for name, given in where.items()}
+    return where if isinstance(where, str | None) else list(where)
+
+
+def _listed(name: str, given: Any) -> list[Any]:
+    if hasattr(given, "columns"):
+        raise InputError(f"the values for {name} are a whole table; give its column, as in table[{name!r}]")
+    if isinstance(given, str) and given.startswith("@") and os.path.isfile(given[1:]):
+        raise InputError(f"{given!r} would be taken for a value; only --exclude {name}=@FILE reads a file")
     is_many = isinstance(given, Iterable) and not isinstance(
         given, str | bytes | bytearray | Mapping | pa.Scalar
     )
@@ -76,15 +93,19 @@ def _parse(text: str, names: Sequence[str]) -> Condition:
     name, space, written, value = found.groups()
     operator = {"<>": "!=", "==": "="}.get(written, written)
     if space or operator in _ORDERS:
-        value = re.sub(r"""\A(['"])(.*)\1\Z""", r"\2", value.strip())
+        value = _unquoted(value)
     # A value that matches nothing empties the list under `=`, but under `!=` it leaves nothing out, in silence.
     columns = [*known, r"\w+"] if operator == "!=" else known if space else []
     if any(re.search(rf"\s(and|or|&&?)\s+{each}{_OPERATOR}", value, re.IGNORECASE) for each in columns):
         raise InputError(f"--where is {text!r}; give each condition a --where of its own")
-    if operator == "!=" and value.startswith("@") and os.path.isfile(value[1:]):
-        raise InputError(f"--where is {text!r}; to leave out a file's values, give --exclude {name}={value}")
     # A null is listed as an empty text is.
-    return Condition(name, operator, [value] if value or operator in _ORDERS else ["", None])
+    values = _listed(name, value) if value or operator in _ORDERS else ["", None]
+    meant = value if space or operator in _ORDERS else _unquoted(value.removeprefix("="))
+    return Condition(name, operator, values + [_Unquoted(meant)] * (meant not in (value, "")))
+
+
+def _unquoted(value: str) -> str:
+    return re.sub(r"""\A(['"])(.*)\1\Z""", r"\2", value.strip())
 
 
 class Filter:
@@ -95,6 +116,10 @@ class Filter:
         #: The columns that a piece must have.
         self.columns = list(dict.fromkeys(each.column for each in tests))
         self._sets: dict[int, tuple[pa.Array, pa.Array]] = {}
+        self._doubts = [
+            [value for value in each.values if isinstance(value, _Unquoted) and each.values.count(value) == 1]
+            for each in tests
+        ]
 
     def passing(self, piece: pa.Table) -> pa.Table:
         """Raises `InputError` for a value that its column cannot be compared with."""
@@ -133,6 +158,13 @@ class Filter:
             from_files = [each.encode() for each in _spellings(values) if isinstance(each, Cell)]
             sets = self._sets[number] = _value_set(column, values), pa.array(from_files, pa.binary())
         wanted, cells = sets
+        for meant in self._doubts[number] if column.type == pa.string() else ():
+            if pc.any(pc.equal(column, meant)).as_py():
+                name = self.conditions[number].column
+                raise InputError(
+                    f"--where takes quotes, spaces and = to the letter, and {name} also has {meant!r}; "
+                    f"put a space before the operator, as in \"{name} {operator} '{meant}'\""
+                )
         is_among = pc.is_in(comparable(column), wanted)
         if column.type == pa.string() and len(cells):
             unpadded = pc.replace_substring_regex(column.cast(pa.binary()), _PADDING, "")
@@ -222,7 +254,16 @@ def _value_set(column: pa.ChunkedArray, values: list[Any]) -> pa.Array:
 def _scalar(value: Any, kind: pa.DataType) -> pa.Scalar:
     """`value` with nothing lost, in a type that can be cast to a column's `kind`."""
     if isinstance(value, pa.Scalar):
-        value = value.as_py()
+        if value.type == kind and _is_unparsed(kind):
+            return value
+        value = np.float32(value.as_py()) if value.type == pa.float32() and value.is_valid else value.as_py()
+    if isinstance(value, float | np.floating) and not pa.types.is_floating(kind) and value.is_integer():
+        # One blank makes pandas hold a column of cards as floats, which may have rounded them.
+        if abs(np.spacing(value)) > 1:
+            raise ValueError(value)
+        value = str(int(value))
+    if isinstance(value, uuid.UUID) and kind == pa.string():
+        value = str(value)
     if value is None:
         return pa.scalar(None)
     if kind == pa.uuid():

@@ -42,7 +42,7 @@ class Questions(ABC):
         Reads the scores, which are a fiftieth of the result, the kept columns, and then only the rows that win.
         """
         from kestrel.errors import InputError
-        from kestrel.results import ranking
+        from kestrel.results import conditions, ranking
 
         if not isinstance(new_since, Questions | None):
             raise InputError(
@@ -50,7 +50,7 @@ class Questions(ABC):
             )
         with self.reading(), (self if new_since is None else new_since).reading():
             earlier = None if new_since is None else new_since.rows
-            return ranking.rank(self.rows, top, where, batch, by, exclude, earlier)
+            return ranking.rank(self.rows, top, conditions.reusable(where), batch, by, exclude, earlier)
 
     def groups(self, members: int | None = None, *, by: str | None = None) -> pa.Table:
         """The groups of near-duplicates, or the points of one, as `kestrel.groups` gives them."""
@@ -61,10 +61,11 @@ class Questions(ABC):
 
     def explain(self, where: Where, top: int = 3, *, batch: str | Sequence[str] | None = None) -> pa.Table:
         """The worst points that match, with their neighbours, as `kestrel.explain` gives them."""
+        from kestrel.results.conditions import reusable
         from kestrel.results.explanation import explain
 
         with self.reading():
-            return explain(self.rows, where, top, batch)
+            return explain(self.rows, reusable(where), top, batch)
 
     def score(self, new: Any, *, points: Any = None, keep: Any = (), **reading: Any) -> pa.Table:
         """Neighbours and scores for new points, as `kestrel.score` gives them. A job reads its `points` from its batches."""
