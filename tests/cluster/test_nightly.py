@@ -14,7 +14,7 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
-from kestrel.errors import ConflictError
+from kestrel.errors import ConflictError, InputError
 
 from tests.examples import examples
 
@@ -97,12 +97,65 @@ def test_three_nights_of_ordinary_feeds_end_with_each_days_planted_cards(start_r
 
 
 def test_a_night_whose_ingest_fails_still_makes_room(rig):
-    """Here it has no feed. Full disks fail an ingest likewise, and would on every later night."""
+    """Here its feed is empty. Full disks fail an ingest likewise, and would on every later night."""
+    for folder in ("reports", f"feeds/{days_ago(0)}"):
+        (rig.folder / folder).mkdir(parents=True)
     rig.client.ingest("cards", rig.points(50), batch=days_ago(40))
     rig.client.run("cards", days_ago(40))
     assert night(rig)
     assert not rig.client.jobs() and not rig.client.datasets()
     rig.until(lambda: not rig.folders_on_disks())
+    for folder in ("reports", "feeds"):
+        shutil.rmtree(rig.folder / folder)
+
+
+def test_a_missed_day_is_listed_and_no_wrong_or_repeated_day_changes_anything(start_rig):
+    rig = start_rig(2)
+    for folder in ("reports", "backups", "feeds"):
+        (rig.folder / folder).mkdir()
+
+    def deliver(age: int, count: int = 50) -> None:
+        (feed := rig.folder / "feeds" / days_ago(age)).mkdir(exist_ok=True)
+        parquet(rig, count, 1000 * age).rename(feed / "part.parquet")
+
+    def cards(name: str) -> set[int]:
+        return {
+            int(row["card_id"])
+            for row in csv.DictReader((rig.folder / "reports" / name).read_text().splitlines())
+        }
+
+    def state() -> tuple:
+        lists = {path.name: path.read_text() for path in (rig.folder / "reports").glob("*[0-9].csv")}
+        return (
+            rig.client.batches("cards"),
+            [(job["id"], job["submitted"]) for job in rig.client.jobs()],
+            lists,
+        )
+
+    for age in (32, 3):
+        deliver(age)
+    assert night(rig, days_ago(3)) == 0
+    for age in (60, 2, 1):
+        deliver(age)
+    assert night(rig, days_ago(1)) == 0
+    assert cards(f"{days_ago(2)}.csv") == set(range(2000, 2050))
+
+    before = state()
+    assert days_ago(32) not in [batch.name for batch in before[0]]
+    for wrong in (days_ago(-61), days_ago(0), days_ago(60), "yesterday"):
+        assert night(rig, wrong) == InputError.exit_code
+    assert night(rig, days_ago(3)) == 0 and state() == before
+
+    deliver(2, 70)
+    rig.client.drop("cards", days_ago(2))
+    assert night(rig, days_ago(1)) == 0
+    assert len(cards(f"{days_ago(2)}.csv")) == 50 and len(cards(f"{days_ago(2)}.late.csv")) == 70
+
+
+def test_a_day_whose_midnight_summer_time_skips_is_a_day(rig, monkeypatch, capfd):
+    monkeypatch.setenv("TZ", "EET-2EEST,M4.5.5/0,M10.5.4/24")
+    assert night(rig, "2023-04-28") == InputError.exit_code
+    assert re.fullmatch(r"nightly: there is no feed \S+\n", capfd.readouterr().err)
 
 
 def test_a_night_catches_up_on_what_failed_nights_left(rig):
