@@ -1,5 +1,8 @@
 """A committed result that has lost a file is made again by the same `run`."""
 
+import json
+
+import pyarrow.parquet as pq
 import pytest
 from kestrel import errors
 from kestrel.cluster.catalog import keys, manifest, records
@@ -56,7 +59,7 @@ def test_it_is_not_made_if_its_scores_are_of_the_first_definition(rig):
     del (report := rig.client.result("earlier").report)["score_definition"]
     rig.etcd.put(keys.report("earlier"), manifest.pack(report))
     lose_a_file(rig, "earlier")
-    with pytest.raises(errors.DataLostError, match="kestrel delete earlier"):
+    with pytest.raises(errors.DataLostError, match=r"definition.*kestrel delete earlier"):
         run(rig, "earlier")
 
 
@@ -101,3 +104,54 @@ def test_the_job_stays_committed_if_its_remake_is_cancelled_and_the_next_run_mak
     held.unlink()
     assert records.find(rig.etcd, "stopped").state == records.COMMITTED
     assert run(rig, "stopped").equals(rows)
+
+
+def test_a_remake_that_waits_takes_the_priority_of_a_repeated_run(rig):
+    committed(rig, "urgent")
+    lose_a_file(rig, "urgent")
+    held = rig.arm("task.scores.start", "always hold")
+    for priority in ("low", "high"):
+        options = "--k=3", "--regions=3", "--scores", "--detach", f"--priority={priority}"
+        rig.kestrel("run", "urgent", "--job=urgent", *options)
+        assert records.find(rig.etcd, "urgent@again").priority == priority
+    rig.client.delete("urgent")
+    held.unlink()
+
+
+def test_shares_and_readers_from_before_a_remake_fit_those_after_it_though_a_node_is_gone(
+    start_rig, tmp_path
+):
+    rig = start_rig(4)
+    rig.client.ingest("cards", rig.points(100_000))
+    reader = rig.client.run("cards", "night")
+    reader.export(tmp_path / "0", slice=(0, 2))
+    lose_a_file(rig, "night")
+    rig.kill(max(rig.config.nodes))
+    assert rig.client.run("cards", "night").record.folder != reader.record.folder
+    with pytest.raises(errors.UnavailableError, match="replaced"):
+        reader.to_arrow()
+    reader.export(tmp_path / "1", slice=(1, 2))
+    ids = [point for share in "01" for point in pq.read_table(tmp_path / share)["id"].to_pylist()]
+    assert sorted(ids) == list(range(100_000))
+    assert len({json.loads((tmp_path / share / "_report.json").read_text())["layout"] for share in "01"}) == 1
+
+
+def test_run_vouches_only_for_a_result_that_the_nodes_read_back(start_rig):
+    """The catalog lists both copies throughout: nothing has read the corrupt ones, and the others' nodes are only down."""
+    rig = start_rig(5, scrub_mib_per_second=0.001, repair_after_seconds=600)
+    rows = committed(rig, "unread")
+
+    def a_file_of_rows() -> tuple[str, tuple[str, ...]]:
+        listed = rig.listed(records.find(rig.etcd, "unread").folder)
+        return min((name, nodes) for name, nodes in listed.items() if "-rows-" in name)
+
+    name, nodes = a_file_of_rows()
+    for node in nodes:
+        rig.flip_a_bit(node, name)
+    assert run(rig, "unread").equals(rows)
+
+    rig.client.drop("unread", "first")
+    for node in a_file_of_rows()[1]:
+        rig.kill(node)
+    with pytest.raises(errors.UnavailableError, match="cannot be read from"):
+        rig.client.run("unread", "unread", k=3, regions=3, scores=True)
