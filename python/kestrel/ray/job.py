@@ -175,7 +175,7 @@ def run_job(
         # The schedule counts the workers' copies, which end with the job.
         "result_bytes": sum(sizes.values()),
         "checksums": {name: file.checksum for name, file in sorted(stored.items())},
-    } | ({"kept": types_of(kept.schema)} if kept else {})
+    } | ({"kept": types_of(kept.schema), "key": kept.key} if kept else {})
     return of_this_input(
         output.commit(
             with_id_type(report, source.id_type) | details | {"seconds": time.monotonic() - started}, sizes

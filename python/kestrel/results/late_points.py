@@ -1,13 +1,11 @@
 """Neighbours and scores for points that came after a job, from that job's points and its result."""
 
 import contextlib
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable
 from typing import Any
 
 import numpy as np
 import pyarrow as pa
-import pyarrow.compute as pc
-import pyarrow.parquet as pq
 
 from kestrel import _native
 from kestrel.core.parallel import in_parallel
@@ -15,10 +13,11 @@ from kestrel.core.result_format import id_type_of, wide_id_type
 from kestrel.errors import InputError
 from kestrel.io import inputs
 from kestrel.io.kept import joinable
-from kestrel.results import ranking
+from kestrel.results import own_points, ranking
 from kestrel.results.explanation import measures_of
 from kestrel.results.id_arrays import type_holding
 from kestrel.results.nearest import Nearest
+from kestrel.results.own_points import matrix_of, shards_of
 from kestrel.results.reader import RowReader
 
 #: The most neighbours, of all new points together, whose rows are looked up. For more, a new job is quicker.
@@ -45,10 +44,8 @@ def score(result: RowReader, new: Any, points: Any, keep: Any, reading: dict[str
     with contextlib.ExitStack() as stack:
         features, shards = report.get("features", ()), None
         if points is not None:
-            old = stack.enter_context(inputs.opened(points, metric=metric, **reading))
-            if (old.points.rows, old.points.dim) != (report["points"], report["dim"]):
-                raise _other_points(result)
-            features, shards = old.features, _shards(old.points)
+            old = stack.enter_context(own_points.opened(result, points, reading))
+            features, shards = old.features or features, old.shards()
         source = stack.enter_context(inputs.opened(new, metric=metric, keep=keep, **reading))
         source = source.matched_to(features, result.name, "the new points")
         queries, k = source.points, min(report["k"], report["points"])
@@ -62,7 +59,7 @@ def score(result: RowReader, new: Any, points: Any, keep: Any, reading: dict[str
             )
         queries.validate()
         ids = np.frombuffer(queries.ids(), np.uint64)
-        vectors = _matrix(pa.concat_tables(_shards(queries)).sort_by("id"))[np.argsort(np.argsort(ids))]
+        vectors = matrix_of(pa.concat_tables(shards_of(queries)).sort_by("id"))[np.argsort(np.argsort(ids))]
         kept = source.kept and pa.concat_tables(map(joinable, source.kept.pieces())).drop_columns("id")
         found = (
             result.nearest(vectors, k)
@@ -73,7 +70,7 @@ def score(result: RowReader, new: Any, points: Any, keep: Any, reading: dict[str
     neighbors, squared = found.ids, found.squared
     wanted, places = np.unique(neighbors.ravel(), return_inverse=True)
     if len(measures := measures_of(result, wanted)) != len(wanted):
-        raise _other_points(result)
+        raise own_points.other_points(result)
     with np.errstate(over="ignore"):
         distances = (squared / 2 if metric == "cosine" else np.sqrt(squared)).astype(np.float32)
     finite, theirs = (
@@ -98,25 +95,11 @@ def score(result: RowReader, new: Any, points: Any, keep: Any, reading: dict[str
     )
 
 
-def _other_points(result: RowReader) -> InputError:
-    return InputError(f"the points are not those that {result.name} was made from; give --points its input")
-
-
-def _shards(points: _native.Input) -> Iterator[pa.Table]:
-    for start in range(0, points.rows, points.shard_rows):
-        shard = points.shard(start, min(start + points.shard_rows, points.rows))
-        yield pq.ParquetFile(pa.BufferReader(shard)).read(use_threads=False)
-
-
-def _matrix(shard: pa.Table) -> np.ndarray:
-    return pc.list_flatten(shard["vector"]).to_numpy().reshape(len(shard), -1)
-
-
 def _nearest(shards: Iterable[pa.Table], queries: np.ndarray, k: int, id_type: str) -> Nearest:
     """Each query's first `k` points in all the shards."""
 
     def search(shard: pa.Table) -> tuple[np.ndarray, np.ndarray]:
-        ids, vectors = shard["id"].to_numpy().view(id_type), _matrix(shard)
+        ids, vectors = shard["id"].to_numpy().view(id_type), matrix_of(shard)
         found = _search(ids, vectors, queries, min(k, len(ids)))
         # The engine gives roots, which may be equal where the squares are not.
         squared = np.zeros(found.shape)

@@ -11,6 +11,7 @@ from kestrel.core.options import whole_number
 from kestrel.core.parallel import in_parallel
 from kestrel.core.result_format import wide_id_type
 from kestrel.errors import InputError, NotFoundError
+from kestrel.io.kept import KEY_NAME
 from kestrel.results.conditions import Condition, Filter, Where, comparable, conditions
 from kestrel.results.id_set import IdSet
 from kestrel.results.reader import WHOLE_PARTS_AT_ONCE, Among, Rankable, Scores, kept_names, row_schema
@@ -52,7 +53,7 @@ def rank(
 ) -> pa.Table:
     """Does what `kestrel.outliers` describes. It reads every score, but only the ids, columns and lists that it must."""
     require_scores(result)
-    names, points = kept_names(result.report), result.report["points"]
+    names, points = kept_names(result.report), _row_count(result)
     if (top := whole_number("top", top)) < 1:
         raise InputError(f"top is {top}: ask for at least one point")
     chosen, excluded = conditions(where, None, names), conditions(None, exclude, names)
@@ -64,7 +65,8 @@ def rank(
     if earlier:
         compared = (stand_ins(result, patterns, earlier) or batches) if batches else None
         listed = rank(earlier, top, where, compared, by)
-        excluded.append(Condition(by or "id", "!=", list(listed[by or "id"])))
+        column = by or _identifying_column(result, earlier)
+        excluded.append(Condition(column, "!=", list(listed[column])))
     tests = Filter(chosen + excluded)
 
     selected, eligible = _select(result, Filter(chosen), batches) if chosen or batches else (None, points)
@@ -88,9 +90,8 @@ def rank(
         wanted *= 8
 
     rows = _lists(result, listed)
-    distances = (
-        pc.list_flatten(rows["distances"]).to_numpy().reshape(len(rows), min(result.report["k"], points - 1))
-    )
+    distances = pc.list_flatten(rows["distances"]).to_numpy()
+    distances = distances.reshape(len(rows), len(distances) // max(len(rows), 1))
     columns = {"id": rows["id"], "score": listed["score"]}
     if by:
         columns = {
@@ -101,6 +102,25 @@ def rank(
     columns |= {name: listed[_KEPT + name] for name in names}
     columns |= {"reason": reasons(listed["is_local"]), "k_distance": distances.max(axis=1, initial=0)}
     return pa.table(columns | {name: rows[name] for name in ("neighbors", "distances")}).combine_chunks()
+
+
+def _row_count(result: Rankable) -> int:
+    """With queries, the rows are theirs, and not the points'."""
+    return result.report.get("queries", result.report["points"])
+
+
+def _identifying_column(result: Rankable, earlier: Rankable) -> str:
+    """The column by which a point is the same in both. Where there is a key, `id` is only a row's number."""
+    sides = result, earlier
+    # The reports of earlier releases do not name their key, but a column `id` of keys is kept under one name.
+    guesses = (KEY_NAME for each in sides if "key" not in each.report and KEY_NAME in kept_names(each.report))
+    if not (key := result.report.get("key") or earlier.report.get("key") or next(guesses, None)):
+        return "id"
+    if lacking := [each.name for each in sides if key not in kept_names(each.report)]:
+        raise InputError(
+            f"points are known by their {key}, which {lacking[0]} lacks; say what to compare, with --by"
+        )
+    return key
 
 
 def require_kept(result: Rankable, wanted: Sequence[str]) -> None:
@@ -161,7 +181,7 @@ def _select(result: Rankable, tests: Filter, batches: Sequence[str]) -> tuple[Id
 
 def _leaders(result: Rankable, count: int, selected: IdSet | None) -> pa.Table:
     """The first `count` rows, of those whose ids are `selected` if any are: `id`, `score`, `is_local` and their places."""
-    points = result.report["points"]
+    points = _row_count(result)
     # The cutoff is placed as if the selected points scored like the others, and lowered if too few reach it.
     depth = count if selected is None else 2 * count * points // max(len(selected), 1)
 
@@ -208,7 +228,7 @@ def _contenders(result: Rankable, depth: int) -> Iterator[tuple]:
     def pruned(contender: tuple) -> tuple:
         return contender[0], *(column[contender[2] >= cutoff] for column in contender[1:])
 
-    count = depth if depth <= CONTENDERS_MAX else result.report["points"]
+    count = depth if depth <= CONTENDERS_MAX else _row_count(result)
     # Until there is a cutoff, each part that is being read may give `count` rows.
     width = min(result.parts_at_once, max(WHOLE_PARTS_AT_ONCE, CONTENDERS_MAX // max(count, 1)))
     cutoff, held, size, limit = np.finfo(np.float32).min, [], 0, 2 * depth
@@ -307,7 +327,7 @@ class TableRows(Rankable):
     name, part_count, has_batches = "this result", 1, False
 
     def __init__(self, table: pa.Table, report: dict):
-        self._table, self.report = table, report
+        self._table, self.report = table, report | {"id_type": str(table["id"].type)}
 
     def scores_in(self, part: int) -> pa.Table:
         """Every `score` and `reason`, since the table is one part."""

@@ -88,7 +88,7 @@ def run_job(
         _native.failpoint("knn.before_kept")
         _native.release_freed_memory()
         add_to_folder(folder, kept, memory)
-        report["kept"] = types_of(kept.schema)
+        report |= {"kept": types_of(kept.schema), "key": kept.key}
     for source in filter(None, (points, queries)):
         source.check_unchanged()
     if arrays is None:

@@ -24,6 +24,7 @@ from kestrel.cluster.jobs import disk_room, question, replacement, resumption, s
 from kestrel.cluster.jobs.client import queue_writes
 from kestrel.cluster.jobs.commit import commit_writes, have_vanished, wait_at_the_gate
 from kestrel.cluster.jobs.early_check import EarlyCheck
+from kestrel.cluster.jobs.input_report import describe_input
 from kestrel.cluster.jobs.progress import Publisher
 from kestrel.cluster.jobs.repeated_keys import RepeatedKey, TurnEnded, refuse_repeated_keys
 from kestrel.cluster.membership import is_unchanged
@@ -346,18 +347,9 @@ class Execution:
             for f in driver.ending["files"]
         ]
         report = with_id_type(driver.report(first_turn=job.resumed_after), snapshot.id_type)
-        report |= {
-            "job": owner.id,
-            "dataset": job.dataset,
-            "batches": [batch.name for batch in snapshot.batches],
-            "batch_folders": [batch.folder for batch in snapshot.batches],
-            "kept": _kept_types(snapshot),
-            "coordinator": self._context.node.name,
-        }
-        if left_out:
-            report["repeats"] = left_out
-        if features := next((batch.features for batch in snapshot.batches if batch.features), None):
-            report["features"] = list(features)
+        report |= {"job": owner.id, "coordinator": self._context.node.name} | describe_input(
+            snapshot, left_out
+        )
         owner, given_up = replacement.succession(owner, job, report["digest"]) if job.replaces else (job, [])
         result = Result(owner.id, job.dataset, job.folder, snapshot.points, job.spec["k"], snapshot.revision)
         writes = given_up + commit_writes(
@@ -407,16 +399,6 @@ class Execution:
         """Adds `answer` to a request for a forecast, unless the request has changed or gone."""
         put = Put(request.key, request.value | answer, request.lease)
         self._etcd.txn([Modified(request.key, request.modified)], [put], idempotent=True)
-
-
-def _kept_types(snapshot: Snapshot) -> dict[str, str]:
-    """The type in which readers give each kept column, in the order of the first batch."""
-    types = (first := snapshot.batches[0]).kept
-    if any(batch.kept != types for batch in snapshot.batches):
-        from kestrel.io.drift import widest
-
-        types = widest(batch.kept for batch in snapshot.batches)
-    return {name: types[name] for name in first.kept_order}
 
 
 def _check_question(job: Job, snapshot: Snapshot) -> None:

@@ -1,0 +1,150 @@
+"""A result that is out of date stays until one commit replaces it, and nothing is deleted by its name alone."""
+
+from types import SimpleNamespace
+
+import kestrel
+import numpy as np
+import pyarrow as pa
+import pyarrow.parquet as pq
+import pytest
+from kestrel import errors
+from kestrel.cluster.catalog import keys, records
+from kestrel.cluster.etcd import connect
+from kestrel.cluster.jobs import expiry, starting
+from kestrel.core.options import JobOptions
+
+
+def add(rig, dataset: str, batch: str, first_id: int) -> None:
+    rows = rig.points(100, first_id)
+    rig.client.ingest(dataset, rows.append_column("card", rows["id"]), batch=batch, keep="card")
+
+
+def out_of_date(rig, name: str, first_late_id: int = 100):
+    add(rig, name, "first", 0)
+    result = rig.client.run(name, name)
+    add(rig, name, "late", first_late_id)
+    return result
+
+
+def states(rig, dataset: str) -> dict[str, str]:
+    return {job["id"]: job["state"] for job in rig.client.jobs() if job["dataset"] == dataset}
+
+
+def held_replacement(rig, name: str):
+    rig.arm("commit.before")
+    rig.kestrel("run", name, f"--job={name}", "--afresh", "--detach")
+    return rig.caught("commit.before")
+
+
+def test_readers_have_the_old_result_until_the_new_one_commits(rig):
+    old = out_of_date(rig, "swapped")
+    held = held_replacement(rig, "swapped")
+    assert len(rig.client.result("swapped").to_arrow()) == 100
+    held.unlink()
+    assert len(rig.client.run("swapped", "swapped").to_arrow()) == 200
+    assert states(rig, "swapped") == {"swapped": "committed"}
+    assert [pin.key for pin in rig.etcd.list(keys.pin("swapped"))] == [keys.pin("swapped", "swapped")]
+    with pytest.raises(errors.UnavailableError, match="replaced"):
+        old.to_arrow()
+    with pytest.raises(errors.NotFoundError, match="another result"):
+        old.to_arrow()
+    rig.until(lambda: old.record.folder not in rig.folders_on_disks())
+
+
+def test_the_result_stays_if_the_new_job_fails_or_cannot_run(rig):
+    rows = out_of_date(rig, "failing", first_late_id=99).to_arrow()
+    with pytest.raises(errors.JobFailedError, match=r"id 99 appears.*keeps its earlier result"):
+        rig.client.run("failing", "failing", afresh=True)
+    assert rig.client.run("failing", "failing").to_arrow() == rows
+    rig.client.drop("failing", "first", "late")
+    with pytest.raises(errors.NotFoundError, match="no dataset"):
+        rig.client.run("failing", "failing", afresh=True)
+    assert rig.client.result("failing").to_arrow() == rows
+    rig.client.delete("failing")
+    assert not states(rig, "failing") and not rig.etcd.list(keys.pin("failing"))
+
+
+def test_a_replacement_is_cancelled_by_its_jobs_id_and_given_up_once_the_batches_are_as_before(rig):
+    old = out_of_date(rig, "undone")
+    held = held_replacement(rig, "undone")
+    rig.client.cancel("undone")
+    held.unlink()
+    assert states(rig, "undone") == {"undone": "committed", "undone@again": "cancelled"}
+    held = held_replacement(rig, "undone")
+    rig.client.drop("undone", "late")
+    assert rig.client.run("undone", "undone", afresh=True).record == old.record
+    held.unlink()
+    assert states(rig, "undone") == {"undone": "committed"}
+
+
+def test_a_client_that_is_overtaken_keeps_what_the_other_committed(rig):
+    out_of_date(rig, "raced")
+    slow, committed = connect(rig.config), []
+
+    def txn(when, then, otherwise):
+        if not committed and any(verb in ("put", "delete") for verb, *_ in then):
+            committed.append(rig.client.run("raced", "raced", afresh=True).record.folder)
+        return rig.etcd.client.txn(when, then, otherwise)
+
+    slow.client = SimpleNamespace(
+        **{name: getattr(slow.client, name) for name in dir(slow.client) if name[0] != "_"} | {"txn": txn}
+    )
+    job = starting.start(
+        rig.config.store_client(), slow, starting.Request("raced", "raced", JobOptions(), afresh=True)
+    )
+    assert (job.state, [job.folder]) == (records.COMMITTED, committed)
+
+
+def test_a_job_of_some_days_outlasts_later_days_and_the_expiry_of_its_oldest(rig):
+    for day in (1, 2, 3, 4):
+        add(rig, "days", f"2026-03-0{day}", 100 * day)
+    add(rig, "days", "reference", 0)
+
+    def run(since: str):
+        return rig.client.run("days", "days", afresh=True, since=since, until="2026-03-03")
+
+    first = run("2026-03-02")
+    assert first.report["batches"] == ["2026-03-02", "2026-03-03", "reference"]
+    rig.client.expire("days", batches_before="2026-03-03")
+    assert run("2026-03-03").record == first.record
+    rig.client.drop("days", "2026-03-03")
+    add(rig, "days", "2026-03-03", 1000)
+    assert run("2026-03-03").neighbors(1000)
+
+
+def test_expire_deletes_no_job_that_has_taken_an_old_ones_id_and_empties_no_dataset_unasked(rig):
+    add(rig, "old", "2026-01-01", 0)
+    add(rig, "other", "first", 0)
+    for job in ("2026-01-01", "2026-01-02"):
+        rig.client.run("old", job)
+    with pytest.raises(errors.InputError, match="--allow-empty"):
+        rig.client.expire("old", batches_before="2026-03-01", jobs_before="2026-03-01")
+    assert len(states(rig, "old")) == 2 and rig.client.batches("old")
+
+    steps = expiry.expire(rig.etcd, "old", None, "2026-03-01")
+    assert next(steps) == "deleted job 2026-01-01"
+    rig.client.delete("2026-01-02")
+    rig.client.run("other", "2026-01-02")
+    assert not list(steps) and rig.client.result("2026-01-02")
+
+
+@pytest.mark.parametrize("ids", ["integers", "keys", "rows"])
+def test_an_export_scores_late_points_only_against_the_points_of_its_job(rig, tmp_path, ids):
+    def feeds(shift: float) -> list:
+        paths = [tmp_path / f"{day}.{'npy' if ids == 'rows' else 'parquet'}" for day in range(2)]
+        for day, path in enumerate(paths):
+            vectors = np.random.default_rng(day).integers(1000, size=(100, 8)).astype(np.float32) + shift
+            names = [f"t{row}" if ids == "keys" else row for row in range(100 * day, 100 * day + 100)]
+            if ids == "rows":
+                np.save(path, vectors)
+            else:
+                pq.write_table(pa.table({"id": names, "vector": list(vectors)}), path)
+        return paths
+
+    for day, path in enumerate(feeds(0)):
+        rig.kestrel("ingest", ids, path, *[f"--first-id={100 * day}"] * (ids == "rows"))
+    (job := rig.client.run(ids, ids, scores=True)).export(out := tmp_path / "out")
+    late = np.ones((2, 8), np.float32)
+    assert kestrel.score(out, late, points=feeds(0)) == job.score(late)
+    with pytest.raises(errors.InputError, match="not those"):
+        kestrel.score(out, late, points=feeds(1))

@@ -1,0 +1,90 @@
+"""Questions that set a result beside something else: an earlier result, its own input, or queries."""
+
+from types import SimpleNamespace
+
+import kestrel
+import numpy as np
+import pyarrow as pa
+import pyarrow.parquet as pq
+import pytest
+from kestrel import cli, errors
+from kestrel.results.stand_ins import stand_ins
+
+
+def batches(text: str) -> list[str]:
+    """Each `@` is the beginning of a date."""
+    return text.replace("@", "2026-03-0").split()
+
+
+def compared(earlier: str, later: str, asked: str) -> list[str]:
+    sides = [SimpleNamespace(name="a job", report={"batches": batches(each)}) for each in (later, earlier)]
+    return sorted(stand_ins(sides[0], batches(asked), sides[1]))
+
+
+@pytest.mark.parametrize(
+    ("earlier", "added", "asked", "expected"),
+    [
+        ("@2 @1", "@3", "@3", "@2"),
+        ("@1 @2 reference", "@3", "@3*", "@2"),
+        ("@1.a @2.a @2.b", "@3.a @3.b @3.c", "@3*", "@2.a @2.b"),
+        ("@1 @2.a @2.b", "@3.a", "@3*", "@2.a @2.b"),
+        ("@1 @2.a @2.b", "@3", "@3", "@2.a @2.b"),
+        ("@2.a @2.b", "@3.a @3.b", "@3.a", "@2.a"),
+        ("@1 @2 @3", "@4", "@3 @4", "@2 @3"),
+        ("@1 @2.a", "@2.b", "@2*", "@2.a"),
+        ("@1T00 @1T23", "@2T00", "@2T00", "@1T23"),
+        ("sunday monday", "tuesday", "tuesday", "monday"),
+    ],
+)
+def test_a_day_stands_in_for_a_day(earlier, added, asked, expected):
+    assert compared(earlier, f"{earlier} {added}", asked) == batches(expected)
+
+
+@pytest.mark.parametrize(
+    ("earlier", "added", "asked"), [("sun mon.a mon.b", "tue.a", "tue*"), ("@2.a @2.b", "@3.a @3.c", "@3.c")]
+)
+def test_a_stand_in_is_not_guessed(earlier, added, asked):
+    with pytest.raises(errors.InputError, match="--exclude"):
+        compared(earlier, f"{earlier} {added}", asked)
+
+
+@pytest.mark.parametrize(("column", "kept_as"), [("id", "key"), ("txn", "txn")])
+def test_what_is_new_goes_by_keys_and_not_by_the_numbers_of_rows(tmp_path, column, kept_as):
+    for day in range(3):
+        vectors = np.random.default_rng(day).standard_normal((300, 4), np.float32)
+        vectors[7] = 30 * (day + 1) * np.eye(4)[day]
+        rows = {column: [f"t{day}-{row}" for row in range(300)], "vector": list(vectors)}
+        pq.write_table(pa.table(rows), tmp_path / f"{day}.parquet")
+    for night in (1, 2):
+        paths = [str(tmp_path / name) for name in (f"{night - 1}.parquet", f"{night}.parquet", str(night))]
+        assert cli.main(["knn", *paths, "--scores", "--quiet", f"--id-column={column}"]) == 0
+    old, ranked = (
+        kestrel.outliers(tmp_path / name, top)[kept_as].to_pylist() for name, top in [("1", 20), ("2", 40)]
+    )
+    new = kestrel.outliers(tmp_path / "2", 20, new_since=tmp_path / "1")[kept_as].to_pylist()
+    assert new == [key for key in ranked if key not in old][:20] and new[0] == "t2-7"
+
+
+@pytest.mark.parametrize("metric", ["euclidean", "cosine"])
+def test_late_points_are_not_scored_against_an_input_with_one_other_vector(tmp_path, metric):
+    points = np.random.default_rng(0).standard_normal((2000, 4), np.float32)
+    out = tmp_path / "out"
+    np.save(path := tmp_path / "points.npy", points)
+    assert cli.main(["knn", str(path), str(out), "--scores", "--quiet", f"--metric={metric}"]) == 0
+    late = points[:1].copy()
+    assert kestrel.score(out, late, points=points)["neighbors"][0][0].as_py() == 0
+    points[np.argmin(points @ late[0]), 0] += 0.01
+    with pytest.raises(errors.InputError, match="not those"):
+        kestrel.score(out, late, points=points)
+
+
+@pytest.mark.parametrize("k", [3, 50])
+def test_all_queries_are_ranked_though_they_outnumber_the_points(k):
+    random = np.random.default_rng(0)
+    points, vectors = (random.standard_normal((count, 4), np.float32) for count in (20, 500))
+    queries = pa.table({"id": np.arange(500) - 250, "vector": list(vectors)})
+    found = kestrel.knn(points, k=k, ids=np.arange(20), queries=queries, scores="k-distance")
+    assert (
+        found.outliers(100)["id"].to_pylist()
+        == found.ids[np.argsort(-found.scores, kind="stable")[:100]].tolist()
+    )
