@@ -63,6 +63,9 @@ class Host:
     #: The copyset of a host that was added later. Naming it keeps every other host in its own.
     copyset: str = ""
 
+    def __post_init__(self) -> None:
+        object.__setattr__(self, "worker_ports", tuple(self.worker_ports))  # TOML and JSON give a list.
+
     etcd_port = property(lambda self: self.port + 1)
     etcd_peer_port = property(lambda self: self.port + 2)
     etcd_url = property(lambda self: f"https://{self.ip}:{self.etcd_port}")

@@ -9,7 +9,7 @@ from functools import cached_property
 from kestrel import _native
 from kestrel.cluster.config import Config, Node
 from kestrel.cluster.etcd import Etcd, Session
-from kestrel.cluster.membership import NODES, PREFIX, Membership
+from kestrel.cluster.membership import PREFIX, STORES, Membership
 
 
 @dataclass
@@ -27,7 +27,7 @@ class Context:
     @cached_property
     def membership(self) -> Membership:
         """Opened on first use, since each watch costs etcd. Only a worker's shows the workers."""
-        return Membership(self.etcd, prefix=NODES if self.store else PREFIX)
+        return Membership(self.etcd, prefix=STORES if self.store else PREFIX)
 
     def close(self) -> None:
         """Stops the services and gives up the lease, so that others need not wait for it to expire."""

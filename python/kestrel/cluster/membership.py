@@ -5,12 +5,16 @@ from __future__ import annotations
 from collections.abc import Callable, Collection, Iterable, Mapping
 from typing import NamedTuple
 
-from kestrel.cluster import schema
-from kestrel.cluster.etcd import Clause, Created, Entry, Etcd, Get, Mirror, Modified
+from kestrel.cluster import schema, topology
+from kestrel.cluster.config import Config
+from kestrel.cluster.etcd import Absent, Clause, Created, Entry, Etcd, Exists, Get, Mirror, Modified
+from kestrel.cluster.topology import Topology
 from kestrel.runtime.member import Member
 
 PREFIX = "members/"
 NODES = PREFIX + "nodes/"
+#: The nodes' keys and the topology's begin so, and the workers' do not.
+STORES = NODES.removesuffix("/")
 WORKERS = PREFIX + "workers/"
 #: A node whose disk has failed is no member. Under this it says why, and where it still serves what it can read.
 FAILING = PREFIX + "failing/"
@@ -54,9 +58,9 @@ def has_stayed(member: Member, members: Mapping[str, Member]) -> bool:
 
 
 def assemble(entries: Iterable[Entry]) -> dict[str, Member]:
-    """The members, from the keys under `PREFIX`."""
+    """The members, from the keys under `PREFIX` or `STORES`. The topology decides their racks."""
     by_key = {entry.key: entry for entry in entries}
-    found = {}
+    found, recorded = {}, Topology.of(by_key.get(topology.KEY))
     for key, entry in by_key.items():
         if key.startswith(NODES):
             name = key.removeprefix(NODES)
@@ -65,10 +69,28 @@ def assemble(entries: Iterable[Entry]) -> dict[str, Member]:
             ours = worker and worker.value["incarnation"] == entry.created
             actor = (worker.value["actor"], worker.value["pid"]) if ours else ("", 0)
             known, _ = schema.split(Member, entry.value)
-            found[name] = Member(
-                name, **known, incarnation=entry.created, worker=actor[0], worker_pid=actor[1]
-            )
+            member = Member(name, **known, incarnation=entry.created, worker=actor[0], worker_pid=actor[1])
+            found[name] = _placed(member, recorded)
     return found
+
+
+def _placed(member: Member, recorded: Topology) -> Member:
+    """A node announces what held when it joined. That may make the rule stricter than the record's, but never weaker."""
+    if not recorded.hosts:
+        return member
+    return member._replace(
+        rack=recorded.racks.get(member.host, member.rack) if recorded.rack_count else "",
+        copies=max(member.copies, recorded.copies),
+        copy_racks=min(2, max(member.copy_racks, recorded.rack_count)) if recorded.rack_count else 1,
+    )
+
+
+def every_node(config: Config, etcd: Etcd) -> dict[str, str]:
+    """Every node that the cluster has had, with its host, whether or not this machine's file has it."""
+    entries = etcd.list(STORES)
+    recorded = Topology.of(next((entry for entry in entries if entry.key == topology.KEY), None))
+    nodes = {**recorded.complete(config).nodes, **assemble(entries)}
+    return {name: node.host for name, node in nodes.items()}
 
 
 def members(etcd: Etcd) -> dict[str, Member]:
@@ -81,24 +103,31 @@ def stores(etcd: Etcd, nodes: Collection[str] | None = None) -> dict[str, Member
     return assemble(_records(etcd, nodes))
 
 
-def have_given_no_notice(etcd: Etcd, holders: Collection[Member]) -> list[Clause]:
-    """Holds while `is_unchanged` does for each of them, and until one gives notice."""
-    # A join that was sent twice has modified its record too.
-    quiet = {
-        (entry.key, entry.created): entry.modified
-        for entry in _records(etcd, {member.name for member in holders})
-        if not entry.value.get("notice_seconds")
-    }
-    joins = {(NODES + member.name, member.incarnation) for member in holders}
-    return [Modified(key, quiet.get((key, joined), joined)) for key, joined in joins]
+def can_be_relied_on(etcd: Etcd, holders: Collection[Member]) -> list[Clause]:
+    """Holds while `is_unchanged` does for each of them, none gives notice, and their racks and the rule stay as they have them."""
+    entries = {entry.key: entry for entry in _records(etcd, {member.name for member in holders})}
+    now = assemble(entries.values())
+
+    def is_steady(holder: Member) -> bool:
+        if not has_stayed(holder, now) or (found := now[holder.name]).notice_seconds:
+            return False
+        return (found.rack, found.copies, found.copy_racks) == (holder.rack, holder.copies, holder.copy_racks)
+
+    if not all(map(is_steady, holders)):
+        return [Absent(topology.KEY), Exists(topology.KEY)]  # They never both hold.
+    watched = {topology.KEY, *(NODES + holder.name for holder in holders)}
+    return [Modified(key, entries[key].modified if key in entries else 0) for key in watched]
 
 
 def _records(etcd: Etcd, nodes: Collection[str] | None) -> list[Entry]:
-    if nodes is not None and len(nodes) <= _NAMED_MAX:
-        reads = etcd.txn(then=[Get(NODES + node) for node in nodes], fast=True).reads
-        return [entry for found in reads for entry in found]
-    everyone = etcd.list(NODES, fast=True)
-    return [entry for entry in everyone if nodes is None or entry.key.removeprefix(NODES) in nodes]
+    """Those of the nodes, and the topology."""
+    if nodes is None:
+        return etcd.list(STORES, fast=True)
+    wanted = {topology.KEY, *(NODES + node for node in nodes)}
+    if len(nodes) > _NAMED_MAX:
+        return [entry for entry in etcd.list(STORES, fast=True) if entry.key in wanted]
+    reads = etcd.txn(then=[Get(key) for key in sorted(wanted)], fast=True).reads
+    return [entry for found in reads for entry in found]
 
 
 def assemble_failing(entries: Iterable[Entry]) -> dict[str, FailingNode]:
@@ -116,7 +145,7 @@ def members_and_failing(etcd: Etcd) -> tuple[dict[str, Member], dict[str, Failin
 class Membership:
     """The same, kept up to date by a watch. `on_change` is called from another thread.
 
-    With `NODES` for `prefix` it shows no workers, and spares etcd the news of them.
+    With `STORES` for `prefix` it shows no workers, and spares etcd the news of them.
     """
 
     def __init__(self, etcd: Etcd, on_change: Callable[[], None] | None = None, prefix: str = PREFIX) -> None:
@@ -130,6 +159,10 @@ class Membership:
         if assembled[0] is not entries:
             assembled = self._assembled = entries, assemble(entries.values())
         return assembled[1]
+
+    def topology(self) -> Topology:
+        """The record of the cluster's hosts."""
+        return Topology.of(self._mirror.entries().get(topology.KEY))
 
     @property
     def revision(self) -> int:

@@ -10,7 +10,7 @@ import threading
 from collections.abc import Iterator
 
 from kestrel import _native
-from kestrel.cluster import monitoring, web
+from kestrel.cluster import monitoring, topology, web
 from kestrel.cluster.catalog import keys, migration
 from kestrel.cluster.catalog.format import CURRENT, Format
 from kestrel.cluster.config import CATALOG_ID_FILE, Config
@@ -26,6 +26,7 @@ from kestrel.cluster.processes import ProcessRegistry, confine, log_to_stderr
 from kestrel.cluster.repair import inventory, maintenance, notice
 from kestrel.cluster.repair.disk_probe import DiskProbe
 from kestrel.cluster.restore import backup, census, witness
+from kestrel.cluster.restore.enrolment import Enrolment
 from kestrel.core.background import keep_running, stop_on_signals
 from kestrel.core.files import write_durably
 from kestrel.core.system import allow_many_connections
@@ -61,6 +62,7 @@ class NodeProcess:
         #: That of its latest stay among the members.
         self._context: Context | None = None
         self._probe = DiskProbe(config, self._node)
+        self._enrolment = Enrolment(config, self._node)
         #: The fault of its disk that the node has made known, and the lease of that notice.
         self._notice: tuple[str, Session] | None = None
 
@@ -153,6 +155,7 @@ class NodeProcess:
         migration.migrate(etcd, config.settings.lease_seconds)
         if former := etcd.get(NODES + node.name):
             etcd.revoke(former.lease)
+        self._enrolment.enrol(etcd)
         context = Context(config, node, etcd, Session(etcd, config.settings.lease_seconds), self._store)
         try:
             maintenance.reconcile(context)
@@ -161,8 +164,9 @@ class NodeProcess:
             self._set_serving(True)
             record = {"host": node.host, "endpoint": node.endpoint, "pid": os.getpid(), "dir": str(node.dir)}
             record |= {"cores": node.cores, "memory": node.memory, "config": str(config.path)}
-            record |= {"rack": config.hosts[node.host].rack, "copyset": config.copyset(node.host)}
-            record |= {"copies": config.settings.copies, "copy_racks": min(len(config.racks), 2)}
+            recorded = topology.read(etcd)
+            record |= {"rack": recorded.racks.get(node.host, ""), "copyset": config.copyset(node.host)}
+            record |= {"copies": config.settings.copies, "copy_racks": 2 if recorded.rack_count > 1 else 1}
             record |= {"spare_cores": self._spare_cores}
             # The lease shows that this is still the catalog to which the node has reported its orphans.
             joins = [Put(NODES + node.name, record, context.session.id), Delete(keys.unheard(node.name))]
@@ -174,6 +178,8 @@ class NodeProcess:
             self._context = context
             self._withdraw_notice()
             log.info("%s has joined, at %s", node.name, node.endpoint)
+            context.membership.members()  # Opened here, so that the services share one watch.
+            keep_running("topology", lambda: self._enrolment.follow(context), context.stop)
             keep_running("liveness probe", LivenessProbe(context).watch, context.stop)
             keep_running("maintenance", lambda: maintenance.maintain(context), context.stop)
             pause = max(1.0, _CATCH_UP_SECONDS_PER_NODE * len(config.nodes))

@@ -12,8 +12,8 @@ from collections.abc import Collection
 from concurrent.futures import ThreadPoolExecutor
 
 from kestrel.cluster import web
-from kestrel.cluster.catalog.manifest import pack, unpack
 from kestrel.cluster.config import Config, Node
+from kestrel.cluster.packing import pack, unpack
 from kestrel.cluster.repair.disk_probe import DiskProbe
 from kestrel.cluster.repair.scrub import Bookmark
 from kestrel.errors import KestrelError, UnavailableError
@@ -77,7 +77,7 @@ def scrub_age_seconds(inventories: Inventories, node: str) -> float | None:
 
 
 def ask(config: Config, nodes: Collection[str]) -> Inventories:
-    """A node that this configuration does not have is left out."""
+    """`config` is from `topology.whole`, since a node that it does not have is left out."""
     answers, patience = {}, _PATIENCE_SECONDS * config.oversubscription
 
     def ask_one(node: Node) -> None:

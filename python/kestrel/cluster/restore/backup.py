@@ -33,9 +33,11 @@ from kestrel.cluster.etcd.cold_start import is_superseded, latest_generation, su
 from kestrel.cluster.etcd.ctl import etcdctl
 from kestrel.cluster.etcd.disk import ask_hosts
 from kestrel.cluster.etcd.members import DESIRED_MEMBERS
+from kestrel.cluster.membership import every_node
 from kestrel.cluster.processes import ProcessRegistry
 from kestrel.cluster.restore import gate, write_offs
 from kestrel.cluster.restore import generation as etcd_generation
+from kestrel.cluster.restore.enrolment import mark_unheard
 from kestrel.cluster.restore.exclusion import better_founder
 from kestrel.cluster.restore.witness import Witness
 from kestrel.core.files import sync
@@ -43,8 +45,6 @@ from kestrel.errors import ConflictError, InputError, NotFoundError, Unavailable
 
 log = logging.getLogger(__name__)
 
-#: Of a transaction's 128.
-_WRITES_AT_ONCE = 100
 _INTERRUPTED = (
     "the catalog was restored from a backup made while it ran; see `kestrel orphans`, or run it again"
 )
@@ -114,7 +114,7 @@ def restore(config: Config, host: str, source: Path, without: Sequence[str], ove
         if not catalog.get("identity"):
             raise InputError(f"{source} is not a backup of this cluster; nothing was changed")
         _end_what_was_running(catalog)
-        _mark_unheard(config, catalog)
+        mark_unheard(catalog, every_node(config, catalog))
         write_offs.leave_out(config, catalog, without, reports)
     if not {*reports} - {*without} <= {*ask_hosts(config)}:
         return False
@@ -141,18 +141,12 @@ def settle_set_back(config: Config, etcd: Etcd, witness: Witness) -> Entry | Non
             era = max(witness.recall()[0] + 1, int(time.time()))
             etcd.txn(guard, [Put(keys.SET_BACK, {"era": era, "is_settled": False})], idempotent=True)
         elif set_back and not set_back.value["is_settled"]:
-            _mark_unheard(config, etcd, guard)
+            mark_unheard(etcd, every_node(config, etcd), guard)
             # Some may have been submitted since the restore, and so lack a batch that is an orphan.
             _end_what_was_running(etcd, guard, unpins=True)
             etcd.txn(guard, [Put(keys.SET_BACK, set_back.value | {"is_settled": True})], idempotent=True)
         else:
             return set_back
-
-
-def _mark_unheard(config: Config, catalog: Etcd, guard: Sequence[Clause] = ()) -> None:
-    marks = [Put(keys.unheard(node.name), node.host) for node in config.nodes.values()]
-    for start in range(0, len(marks), _WRITES_AT_ONCE):
-        catalog.txn(guard, marks[start : start + _WRITES_AT_ONCE], idempotent=True)
 
 
 def _end_what_was_running(catalog: Etcd, guard: Sequence[Clause] = (), unpins: bool = False) -> None:

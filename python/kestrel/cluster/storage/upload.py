@@ -111,9 +111,9 @@ class Upload:
         return all(self._named(file) in shown[m] for file, members in stored for m in members if m in shown)
 
     def holders_stay(self) -> list[Clause]:
-        """Holds until a holder leaves or gives notice. Nothing repairs or hands over these files yet, so a client
-        that slept before its record could otherwise acknowledge copies that are long gone."""
-        return membership.have_given_no_notice(self._etcd, self._holders())
+        """Holds until a holder leaves or gives notice, or the rule changes. Nothing repairs or hands over these files yet,
+        so a client that slept before its record could otherwise acknowledge copies that are long gone."""
+        return membership.can_be_relied_on(self._etcd, self._holders())
 
     def _holders(self) -> set[Member]:
         return {member for shard in self._stored.values() for member in shard.members}
@@ -169,10 +169,9 @@ class Upload:
         return file.path(self.folder), file.checksum
 
     def _shown(self, leaving: Iterable[str] = ()) -> dict[Member, set[tuple[str, str]]]:
-        """What each holder has now, of those that have stayed, have given no notice, and are not `leaving`."""
+        """What each holder has now, of those that are not `leaving`, and whose record, rack and rule are as they were."""
         members = membership.stores(self._etcd, {m.name for m in self._holders()}.difference(leaving))
-        staying = {name: member for name, member in members.items() if not member.notice_seconds}
-        holders = [member for member in self._holders() if membership.has_stayed(member, staying)]
+        holders = [member for member in self._holders() if members.get(member.name) == member]
         return dict(zip(holders, in_parallel(self._files_on, holders, NODES_ASKED_AT_ONCE), strict=True))
 
     def _files_on(self, member: Member) -> set[tuple[str, str]]:

@@ -1,0 +1,106 @@
+"""How a node brings its cluster file to the topology, and keeps a copy of the topology on its disk.
+
+A backup may predate `add-host`. After its restore no job runs until every node of the backup has joined, and the first
+of them that remembers an added node has jobs wait for that one too.
+"""
+
+import contextlib
+import json
+import logging
+import threading
+from collections.abc import Mapping, Sequence
+
+from kestrel.cluster import membership, topology
+from kestrel.cluster.catalog import catalog, keys
+from kestrel.cluster.config import Config, Node
+from kestrel.cluster.context import Context
+from kestrel.cluster.errors import Garbled
+from kestrel.cluster.etcd import Clause, Etcd, Modified, Put
+from kestrel.cluster.topology import Proposal, Topology
+from kestrel.core.files import write_durably
+
+log = logging.getLogger(__name__)
+
+_FILE = "topology"
+#: Of a transaction's 128.
+_WRITES_AT_ONCE = 100
+
+
+def mark_unheard(etcd: Etcd, hosts: Mapping[str, str], guard: Sequence[Clause] = ()) -> None:
+    """Has jobs wait until each of these nodes has reported its orphans. `hosts` is by node."""
+    marks = [Put(keys.unheard(node), host) for node, host in hosts.items()]
+    for start in range(0, len(marks), _WRITES_AT_ONCE):
+        etcd.txn(guard, marks[start : start + _WRITES_AT_ONCE], idempotent=True)
+
+
+class Enrolment:
+    """One node's part in the topology."""
+
+    def __init__(self, config: Config, node: Node) -> None:
+        self._config, self._node, self._path = config, node, node.dir / _FILE
+        self._lock = threading.Lock()
+        #: The topology as the node last saw it, and what its file last proposed.
+        self._known = Topology()
+        self._proposed: Proposal | None = None
+
+    def enrol(self, etcd: Etcd) -> None:
+        """Gives the record whatever it lacks of this node's memory, and once, of its file. Call it before the node joins."""
+        with self._lock:
+            known, earlier = (self._known, None) if self._proposed else self._recall()
+            while True:
+                entry = etcd.get(topology.KEY)
+                old, unchanged = Topology.of(entry), [Modified(topology.KEY, entry.modified if entry else 0)]
+                new = old.merged(known)
+                if not self._proposed:
+                    new = new.with_file(self._config, self._node.host, earlier)
+                if new == old:
+                    break
+                _await_the_forgotten(etcd, old, new, known, unchanged)
+                write = Put(topology.KEY, (entry.value if entry else {}) | new.encode())
+                if etcd.txn(unchanged, [write], idempotent=True).succeeded:
+                    break
+            self._known, self._proposed = new, Proposal.of(self._config)
+            self._remember()
+
+    def follow(self, context: Context) -> None:
+        """Keeps the disk's copy up to date, until the node's stay ends."""
+        mirror = context.membership
+        seen = self._known
+
+        def has_news(_: object) -> bool:
+            return mirror.topology() is not seen
+
+        while not context.stop.is_set():
+            if mirror.wait(has_news, timeout=1):
+                seen = mirror.topology()
+                if seen != self._known:
+                    self.enrol(context.etcd)
+
+    def _recall(self) -> tuple[Topology, Proposal | None]:
+        with contextlib.suppress(OSError, ValueError, TypeError, Garbled):
+            # Written twice, so that damage is not taken for an edit of the cluster file.
+            first, second = json.loads(self._path.read_text())
+            if first == second and first[0] == self._config.settings.id:
+                return Topology.decode(first[1]), Proposal(*first[2])
+        return Topology(), None
+
+    def _remember(self) -> None:
+        if self._recall() != (self._known, self._proposed):
+            memory = self._config.settings.id, self._known.encode(), self._proposed
+            try:
+                write_durably(self._path, json.dumps([memory] * 2))
+            except OSError as error:  # A node whose disk is full must still join, and serve what it has.
+                log.warning("cannot save the list of hosts: %s", error)
+
+
+def _await_the_forgotten(
+    etcd: Etcd, old: Topology, new: Topology, known: Topology, unchanged: Sequence[Clause]
+) -> None:
+    """Marks the nodes that are new to the record as unheard, if a restore may be why it lacks them."""
+    added = {name: node.host for name, node in new.nodes.items() if name not in old.nodes}
+    marks = etcd.list(keys.UNHEARD) if added else []
+    if not catalog.unheard_hosts(marks):
+        added = {name: host for name, host in added.items() if name in known.nodes}
+    if added:
+        settled = {mark.key.removeprefix(keys.UNHEARD) for mark in marks} | membership.stores(etcd).keys()
+        mark_unheard(etcd, {name: host for name, host in added.items() if name not in settled}, unchanged)
