@@ -5,7 +5,9 @@ Nothing may be deleted, acknowledged or called lost on "unknown". See journal/de
 """
 
 import enum
-from collections.abc import Iterable, Mapping
+import logging
+import random
+from collections.abc import Iterable, Mapping, Sequence
 from typing import NamedTuple
 
 from kestrel import _native
@@ -19,6 +21,8 @@ from kestrel.cluster.membership import NODES_ASKED_AT_ONCE, FailingNode, present
 from kestrel.cluster.redundancy import Redundancy
 from kestrel.core.parallel import in_parallel
 from kestrel.runtime.member import Member
+
+log = logging.getLogger(__name__)
 
 #: The rule for a caller that asks only whether a file can be read.
 ONE_COPY = Redundancy(copies=1, racks=1)
@@ -49,21 +53,30 @@ class Finding(NamedTuple):
 class CopyCheck:
     """Counts a copy only once it has been read through, or made, by way of this object. Threads may share it."""
 
-    def __init__(self, client: _native.StoreClient, read_seconds: float | None = None) -> None:
-        """A node that takes longer than `read_seconds` to read a copy counts as silent."""
-        self._client = client
-        self._reader = client.impatient(timeout=read_seconds) if read_seconds else client
+    def __init__(self, client: _native.StoreClient, copier: _native.StoreClient | None = None) -> None:
+        """`copier` makes the copies, if those may take longer than a read by `client`."""
+        self._reader, self._copier = client, copier or client
         #: Each a node, its incarnation and a path. A node that has joined again may have another disk.
         self._good: set[tuple[str, int, str]] = set()
         #: The nodes that are not asked again until `forget_failures`: to read a copy, and to take one.
-        self.silent: set[str] = set()
-        self.refusing: set[str] = set()
+        self._silent: set[str] = set()
+        self._refusing: set[str] = set()
         #: The last error of each node, other than that it lacks a copy.
         self.errors: dict[str, _native.StoreError] = {}
 
     def forget_failures(self) -> None:
         """Has the nodes that failed asked again."""
-        self.silent, self.refusing, self.errors = set(), set(), {}
+        self._silent, self._refusing, self.errors = set(), set(), {}
+
+    def may_take(self, target: Member) -> bool:
+        """Whether it is worth offering the node a copy."""
+        return target.name not in self._silent and target.name not in self._refusing
+
+    def note_refusal(self, target: Member, error: _native.StoreError) -> None:
+        """The node did not take a copy. It is offered no more, unless the fault lay with that one file."""
+        if not is_loss(error):
+            self.errors[target.name] = error
+            self._refusing.add(target.name)
 
     def read_back(self, node: Member | FailingNode, folder: str, file: DurableFile) -> Verdict:
         """Has the node read its copy through, from its disk. The store sets a corrupt copy aside."""
@@ -71,7 +84,7 @@ class CopyCheck:
         copy = node.name, node.incarnation if isinstance(node, Member) else 0, path
         if copy in self._good:
             return Verdict.YES
-        if node.name in self.silent:
+        if node.name in self._silent:
             return Verdict.UNKNOWN
         try:
             if self._reader.verify(node.peer, path).checksum != file.checksum:
@@ -81,7 +94,7 @@ class CopyCheck:
                 return Verdict.LOST
             self.errors[node.name] = error
             if error.kind != "disk":  # A disk may refuse one file, and give the next.
-                self.silent.add(node.name)
+                self._silent.add(node.name)
             return Verdict.UNKNOWN
         self._good.add(copy)
         return Verdict.YES
@@ -91,7 +104,8 @@ class CopyCheck:
     ) -> list[Member]:
         """Those of `holders` that read the file back. It asks no more of them once they meet `rule`."""
         good: list[Member] = []
-        for holder in holders:
+        path = file.path(folder)
+        for holder in sorted(holders, key=lambda each: (each.name, each.incarnation, path) not in self._good):
             if not rule.is_met(good) and self.read_back(holder, folder, file) is Verdict.YES:
                 good.append(holder)
         return good
@@ -100,18 +114,45 @@ class CopyCheck:
         """Whether enough of `holders` read the file back to meet `rule`."""
         return rule.is_met(self.good_holders(holders, folder, file, rule))
 
-    def add_copy(self, listed: CopyList, sources: Iterable[Member], target: Member) -> bool:
-        """Has `target` fetch the file, and lists it. False if it does not take it. Raises `Overtaken`."""
-        if target.name in self.silent or target.name in self.refusing or not listed.prepare(target):
+    def make_safe(
+        self,
+        listed: CopyList,
+        rule: Redundancy,
+        staying: Mapping[str, Member],
+        leaving: Sequence[Member] = (),
+    ) -> list[Member]:
+        """Copies the file until its good holders among `staying` meet `rule`, or no node will take it. Returns them.
+
+        The nodes in `leaving` may supply the file, but their copies do not count. Raises `Overtaken`.
+        """
+        folder, file = listed.folder, listed.file
+        good = self.good_holders(present(listed.copies.nodes, staying), folder, file, rule)
+        untried = [member for name, member in staying.items() if name not in listed.copies.leaving]
+        random.shuffle(untried)
+        placement = Redundancy.of(staying.values())
+        while not rule.is_met(good) and (good or leaving):
+            if not (targets := placement.targets(good or leaving[:1], untried)):
+                break
+            untried.remove(targets[0])
+            if self._add_copy(listed, good or leaving, targets[0]):
+                good.append(targets[0])
+            elif not good:
+                leaving = self.good_holders(leaving, folder, file, ONE_COPY)
+                if not leaving:
+                    self._refusing.discard(targets[0].name)  # The fault was the sources'.
+        return good
+
+    def _add_copy(self, listed: CopyList, sources: Iterable[Member], target: Member) -> bool:
+        """Has `target` fetch the file, and lists it. False if it does not take it."""
+        if not self.may_take(target) or not listed.prepare(target):
             return False
         try:
-            self._client.copy(target.peer, str(listed), listed.checksum, [source.peer for source in sources])
+            self._copier.copy(target.peer, str(listed), listed.checksum, [source.peer for source in sources])
         except _native.StoreError as error:
-            if not is_loss(error):
-                self.errors[target.name] = error
-                self.refusing.add(target.name)
+            self.note_refusal(target, error)
             return False
         listed.add(target)
+        log.info("copied %s to %s", listed, target.name)
         self._good.add((target.name, target.incarnation, str(listed)))
         return True
 
@@ -134,50 +175,55 @@ def check_folder(
     return finding._replace(verdict=Verdict.UNKNOWN)
 
 
+def judge_file(check: CopyCheck, etcd: Etcd, folder: str, file: DurableFile) -> Finding:
+    """Tells lost from unknown, for a file that the caller could not read from the nodes that it lists."""
+    return _Nodes.read(etcd).judge(check, folder, file)
+
+
 def _check_files(
     check: CopyCheck, etcd: Etcd, folder: str, files: list[DurableFile], rule: Redundancy | None
 ) -> Finding:
-    # In this order, since a node that joins stops being unheard and becomes a member in one step.
-    unheard = {entry.key.removeprefix(keys.UNHEARD): entry.value for entry in etcd.list(keys.UNHEARD)}
-    members, failing = membership.members_and_failing(etcd)
-    running: dict[str, Member | FailingNode] = {**failing, **members}
-    wanted = rule or Redundancy.of(members.values())
+    nodes = _Nodes.read(etcd)
+    wanted = rule or Redundancy.of(nodes.members.values())
 
     def is_safe(file: DurableFile) -> bool:
-        return check.is_safe(present(file.nodes, members), folder, file, wanted)
+        return check.is_safe(present(file.nodes, nodes.members), folder, file, wanted)
 
     answers = list(in_parallel(is_safe, files, NODES_ASKED_AT_ONCE))
     worst = Finding(Verdict.YES)
     for file in (file for file, answer in zip(files, answers, strict=True) if not answer):
-        finding = _judge_unsafe(check, folder, file, running, unheard)
+        finding = nodes.judge(check, folder, file)
         if finding.verdict is Verdict.LOST:
             return finding
         worst = worst if worst.silent else finding
     return worst
 
 
-def _judge_unsafe(
-    check: CopyCheck,
-    folder: str,
-    file: DurableFile,
-    running: Mapping[str, Member | FailingNode],
-    unheard: Mapping[str, str],
-) -> Finding:
-    """Tells lost from unknown. `unheard` has the host of each node not seen since a restore, or "" if it is written off.
+class _Nodes(NamedTuple):
+    """All that might have a copy, listed or not: a restore sets the lists back, and a repair may be cut short."""
 
-    Any node may have a copy that is not listed: a restore sets the lists back, and a repair may be cut short.
-    """
+    #: The host of each node that has not been up since a restore, or "" if a person has written it off.
+    unheard: Mapping[str, str]
+    members: Mapping[str, Member]
+    failing: Mapping[str, FailingNode]
 
-    def ask(node: str) -> Verdict:
-        if node not in running:
-            return Verdict.LOST if unheard.get(node) == "" else Verdict.UNKNOWN
-        verdict = check.read_back(running[node], folder, file)
-        may_recover = isinstance(running[node], FailingNode) and node in file.nodes
-        return Verdict.UNKNOWN if may_recover else verdict
+    @staticmethod
+    def read(etcd: Etcd) -> "_Nodes":
+        # In this order, since a node that joins stops being unheard and becomes a member in one step.
+        unheard = {entry.key.removeprefix(keys.UNHEARD): entry.value for entry in etcd.list(keys.UNHEARD)}
+        return _Nodes(unheard, *membership.members_and_failing(etcd))
 
-    for nodes in (file.nodes, sorted({*running, *unheard} - {*file.nodes})):
-        verdicts = dict(zip(nodes, in_parallel(ask, nodes, NODES_ASKED_AT_ONCE), strict=True))
-        if any(verdict is not Verdict.LOST for verdict in verdicts.values()):
-            silent = tuple(node for node, verdict in verdicts.items() if verdict is Verdict.UNKNOWN)
-            return Finding(Verdict.UNKNOWN, file.name, silent)
-    return Finding(Verdict.LOST, file.name)
+    def judge(self, check: CopyCheck, folder: str, file: DurableFile) -> Finding:
+        def ask(name: str) -> Verdict:
+            if name in self.failing and name in file.nodes:
+                return Verdict.UNKNOWN  # Such a disk may yet come back whole.
+            if node := self.members.get(name) or self.failing.get(name):
+                return check.read_back(node, folder, file)
+            return Verdict.LOST if self.unheard.get(name) == "" else Verdict.UNKNOWN
+
+        for nodes in (file.nodes, sorted({*self.members, *self.failing, *self.unheard} - {*file.nodes})):
+            verdicts = dict(zip(nodes, in_parallel(ask, nodes, NODES_ASKED_AT_ONCE), strict=True))
+            if any(verdict is not Verdict.LOST for verdict in verdicts.values()):
+                silent = tuple(node for node, verdict in verdicts.items() if verdict is Verdict.UNKNOWN)
+                return Finding(Verdict.UNKNOWN, file.name, silent)
+        return Finding(Verdict.LOST, file.name)

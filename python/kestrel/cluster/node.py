@@ -61,6 +61,8 @@ class NodeProcess:
         self._spare_cores = max(0, _native.usable_cores() - given)
         #: That of its latest stay among the members.
         self._context: Context | None = None
+        #: Whether it is trying to join, and has not yet failed to.
+        self._is_first_try = False
         self._probe = DiskProbe(config, self._node)
         self._enrolment = Enrolment(config, self._node)
         #: The fault of its disk that the node has made known, and the lease of that notice.
@@ -81,6 +83,7 @@ class NodeProcess:
         self._ensure_supervisor()
         if not markers.settle(registry, node.dir, [node.name], self._stop):
             return self._release_supervisor()
+        self._is_first_try = True
         confine(config, node.name)
         fence = Fence.of_host(config, node.host, [node.name])
         self._fence, self._etcd = fence, connect(config, patience=3, fence=fence)
@@ -109,6 +112,7 @@ class NodeProcess:
                         self._stay()
                         pauses = join_pauses(len(config.nodes))
                 except (UnavailableError, Rejected, OSError) as error:
+                    self._is_first_try = False
                     log.warning("cannot join yet: %s", error)
                     self._stop.wait(next(pauses))
         finally:
@@ -118,8 +122,11 @@ class NodeProcess:
             self._release_supervisor()
 
     def _hand_over(self) -> None:
-        if self._context and not self._context.stop.is_set():
-            notice.hand_over(self._context)
+        """A node that is between two stays, or about to begin its first, hands over as soon as it has joined."""
+        while not (self._stop.is_set() or self._probe.fault()) and (self._context or self._is_first_try):
+            if self._context and not self._context.stop.is_set() and notice.hand_over(self._context):
+                return
+            self._stop.wait(0.1)
 
     def _open_store(self) -> _native.StoreServer:
         node, secrets = self._node, self._config.secrets

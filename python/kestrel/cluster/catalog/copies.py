@@ -1,12 +1,12 @@
 """The list of one file's copies, changed only by compare-and-swap."""
 
-from collections.abc import Iterable
+from collections.abc import Collection
 from dataclasses import dataclass, replace
 
 from kestrel.cluster.catalog import keys
 from kestrel.cluster.catalog.manifest import Copies, DurableFile
 from kestrel.cluster.etcd import Absent, Clause, Etcd, Exists, Modified, Put
-from kestrel.cluster.membership import is_unchanged
+from kestrel.cluster.membership import can_be_relied_on, is_unchanged
 from kestrel.runtime.member import Member
 
 
@@ -44,11 +44,16 @@ class CopyList:
         """Whether the node may take a copy. It may have been drained since the caller last looked."""
         return not self.etcd.get(keys.draining(target.name), fast=True)
 
-    def add(self, holder: Member, *conditions: Clause) -> None:
-        """Lists a new copy. `holder` is the node as it was before it confirmed that copy."""
-        node = holder.name
-        nodes = self.copies.nodes if node in self.copies.nodes else (*self.copies.nodes, node)
-        self._swap(nodes, _without(self.copies.leaving, node), is_unchanged(holder), *conditions)
+    def add(self, holder: Member) -> None:
+        """Lists a new copy. `holder` is the node as it was before it confirmed that copy.
+
+        It is refused if the node has since given notice or been drained, as it may have listed its files already.
+        """
+        self._append(holder.name, *self._relying_on([holder]))
+
+    def take_back(self, holder: Member) -> None:
+        """Lists a copy that the node has found on its own disk. One that is leaving may, since it hands those over too."""
+        self._append(holder.name, is_unchanged(holder))
 
     def put_last(self, node: str) -> None:
         """Makes a holder the first to give its copy up, if there are more than enough."""
@@ -58,15 +63,22 @@ class CopyList:
         """The node has no good copy, and is unlinking nothing."""
         self._swap(_without(self.copies.nodes, node), _without(self.copies.leaving, node))
 
-    def fence(self, node: str, staying: Iterable[str] = ()) -> None:
+    def fence(self, node: str, staying: Collection[Member] = ()) -> None:
         """From now until the node itself says otherwise, nobody counts on it or sends it the file.
 
-        It relies on the holders in `staying`. A drain of one of them, however recent, may rely on this copy in turn.
+        It relies on the holders in `staying`. One that has given notice or been drained, however recently, may rely on
+        this copy in turn.
         """
-        undrained = [Absent(keys.draining(other)) for other in staying]
-        self._swap(
-            _without(self.copies.nodes, node), (*_without(self.copies.leaving, node), node), *undrained
-        )
+        leaving = (*_without(self.copies.leaving, node), node)
+        self._swap(_without(self.copies.nodes, node), leaving, *self._relying_on(staying))
+
+    def _relying_on(self, holders: Collection[Member]) -> list[Clause]:
+        undrained = [Absent(keys.draining(holder.name)) for holder in holders]
+        return can_be_relied_on(self.etcd, holders) + undrained
+
+    def _append(self, node: str, *conditions: Clause) -> None:
+        nodes = self.copies.nodes if node in self.copies.nodes else (*self.copies.nodes, node)
+        self._swap(nodes, _without(self.copies.leaving, node), *conditions)
 
     def _swap(self, nodes: tuple[str, ...], leaving: tuple[str, ...], *conditions: Clause) -> None:
         key = keys.copies(self.folder, self.file.name)

@@ -2,16 +2,16 @@
 
 import contextlib
 import time
-from collections.abc import Callable, Iterable
+from collections.abc import Callable
 
-from kestrel import _native
-from kestrel.cluster import membership
+from kestrel.cluster import membership, topology
 from kestrel.cluster.catalog import catalog, keys, suspension
 from kestrel.cluster.catalog.copies import CopyList, Overtaken
 from kestrel.cluster.catalog.manifest import DurableFile
 from kestrel.cluster.config import Config
-from kestrel.cluster.etcd import Absent, Delete, Entry, Etcd, Get, Modified, Put, Unchanged
-from kestrel.cluster.failures import is_loss
+from kestrel.cluster.copy_check import CopyCheck
+from kestrel.cluster.errors import Unknown
+from kestrel.cluster.etcd import Delete, Entry, Etcd, Get, Modified, Put, Unchanged
 from kestrel.cluster.membership import NODES_ASKED_AT_ONCE, present
 from kestrel.cluster.redundancy import Redundancy
 from kestrel.cluster.repair import health, inventory, notice
@@ -41,11 +41,12 @@ def drain(config: Config, etcd: Etcd, node: str, progress: Callable[[int], None]
     The nodes and the running job move the files, so that goes on if this call is interrupted. `progress` hears how many files,
     ingests and jobs are still in the way. Raises `UnavailableError` if some files stay out of their reach.
     """
+    config = topology.whole(config, etcd)
     config.node(node)
     _check_no_orphans(etcd, node)
     mark, under_way = _mark(etcd, node)
     jobs = notice.running_jobs(etcd)
-    others, stall_seconds = _OtherCopies(etcd, config.store_client()), config.settings.stall_seconds
+    check, stall_seconds = CopyCheck(config.store_client()), config.settings.stall_seconds
     for_holders = _Patience(node, stall_seconds, _UNREADABLE)
     for_takers = _Patience(node, _STALLS_MAX * stall_seconds * config.oversubscription, _NOT_TAKEN)
     while True:
@@ -63,7 +64,7 @@ def drain(config: Config, etcd: Etcd, node: str, progress: Callable[[int], None]
             raise
         held = _held(config, etcd, node)
         short = [each for each in held if not redundancy.is_met(present(each[2].nodes, staying))]
-        unproven = [] if short or under_way else others.unproven(held, staying, redundancy)
+        unproven = [] if short or under_way else _unproven(check, etcd, held, staying, redundancy)
         members = membership.members(etcd)
         for_holders.check(unproven + [each for each in short if members.keys().isdisjoint(each[2].nodes)])
         for_takers.check(short)
@@ -77,6 +78,7 @@ def drain(config: Config, etcd: Etcd, node: str, progress: Callable[[int], None]
 
 def undrain(config: Config, etcd: Etcd, node: str) -> None:
     """Lets a drained node take files and tasks again."""
+    config = topology.whole(config, etcd)
     etcd.delete(keys.draining(config.node(node).name))
     _wait_until_noted(config, etcd, config.node(node).host)
 
@@ -85,74 +87,28 @@ class _TooFewHosts(UnavailableError):
     """Without the node, some copy would have nowhere to go."""
 
 
-class _OtherCopies:
-    """Counts a copy only once it has been read through, or made, during this drain. The catalog's word is not enough.
+def _unproven(
+    check: CopyCheck, etcd: Etcd, files: health.Files, staying: _Members, rule: Redundancy
+) -> health.Files:
+    """Those that are not read back from enough of the hosts that stay.
 
-    It makes those that are lacking itself, since repair still counts a holder that is silent but has its lease.
+    It makes the copies that are lacking itself, since repair still counts a holder that is silent but has its lease.
     """
 
-    def __init__(self, etcd: Etcd, client: _native.StoreClient) -> None:
-        self._etcd, self._client = etcd, client
-        #: Each a node, its incarnation and a path.
-        self._good: set[tuple[str, int, str]] = set()
-        #: The nodes that are not asked again in this pass: to read a copy, and to take one.
-        self._silent: set[str] = set()
-        self._refusing: set[str] = set()
+    def holders(each: tuple[str, str, DurableFile]) -> list[Member]:
+        folder, _, file = each
+        good = check.good_holders(present(file.nodes, staying), folder, file, rule)
+        for _ in range(0 if rule.is_met(good) else _ATTEMPTS):
+            with contextlib.suppress(Overtaken, Unknown):
+                return check.make_safe(CopyList.read(etcd, folder, file), rule, staying)
+        return good
 
-    def unproven(self, files: health.Files, staying: _Members, redundancy: Redundancy) -> health.Files:
-        """Those that are not shown to be good on enough of the hosts that stay."""
-        self._silent, self._refusing = set(), set()
-
-        def is_proven(each: tuple[str, str, DurableFile]) -> bool:
-            folder, _, file = each
-            if redundancy.is_met(self._readers(file.nodes, folder, file, staying)):
-                return True
-            for _ in range(_ATTEMPTS):
-                with contextlib.suppress(Overtaken):
-                    return self._add_a_copy(CopyList.read(self._etcd, folder, file), staying, redundancy)
-            return False
-
-        verdicts = in_parallel(is_proven, files, NODES_ASKED_AT_ONCE)
-        return [each for each, verdict in zip(files, verdicts, strict=True) if not verdict]
-
-    def _readers(
-        self, nodes: Iterable[str], folder: str, file: DurableFile, staying: _Members
-    ) -> list[Member]:
-        """Those of `nodes` that stay and have read the file through. The store sets a corrupt copy aside."""
-        return [
-            staying[node] for node in nodes if node in staying and self._holds(staying[node], folder, file)
-        ]
-
-    def _holds(self, member: Member, folder: str, file: DurableFile) -> bool:
-        copy = member.name, member.incarnation, file.path(folder)
-        if copy not in self._good and member.name not in self._silent:
-            try:
-                if self._client.verify(member.peer, file.path(folder)).checksum == file.checksum:
-                    self._good.add(copy)
-            except _native.StoreError as error:
-                if not is_loss(error) and error.kind != "disk":
-                    self._silent.add(member.name)
-        return copy in self._good
-
-    def _add_a_copy(self, listed: CopyList, staying: _Members, redundancy: Redundancy) -> bool:
-        """Has another host fetch the file from a good copy. Returns whether enough hosts then have one."""
-        good = self._readers(listed.copies.nodes, listed.folder, listed.file, staying)
-        if not good or redundancy.is_met(good):
-            return bool(good)
-        barred = {*listed.copies.nodes, *listed.copies.leaving} | self._silent | self._refusing
-        for target in redundancy.shortlist(good, present(staying.keys() - barred, staying)):
-            if self._etcd.get(mark := keys.draining(target.name), fast=True):
-                continue  # It was drained after this pass began.
-            try:
-                self._client.copy(target.peer, str(listed), listed.file.checksum, [m.peer for m in good])
-            except _native.StoreError:
-                self._refusing.add(target.name)
-                continue
-            # A drain of the target that began before this write might not see the copy.
-            listed.add(target, Absent(mark))
-            self._good.add((target.name, target.incarnation, str(listed)))
-            return redundancy.is_met([*good, target])
-        return False
+    check.forget_failures()
+    found = list(in_parallel(holders, files, NODES_ASKED_AT_ONCE))
+    # A holder may have given notice during the reads, and have counted on the drained node's copy.
+    if not etcd.txn(membership.can_be_relied_on(etcd, set().union(*found))).succeeded:
+        return files
+    return [each for each, good in zip(files, found, strict=True) if not rule.is_met(good)]
 
 
 class _Patience:
@@ -232,7 +188,7 @@ def _check_no_orphans(etcd: Etcd, node: str) -> None:
 
 def _staying(etcd: Etcd, node: str) -> tuple[_Members, Redundancy]:
     leaving, members = catalog.draining(etcd) | {node}, membership.members(etcd)
-    staying = {name: member for name, member in members.items() if name not in leaving}
+    staying = {name: m for name, m in members.items() if name not in leaving and not m.notice_seconds}
     if not (redundancy := Redundancy.of(members.values())).is_met(staying.values()):
         lacking, copies = (
             redundancy.next_holder(staying.values()),

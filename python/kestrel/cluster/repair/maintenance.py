@@ -182,8 +182,8 @@ class _Maintenance:
         return Repair(self._context.node.name, members, draining, self._absences, self._disk, self._client)
 
     def _is_outdated(self, members: dict[str, Member]) -> bool:
-        """A long pass would go on sending files to nodes that have died since it began."""
-        return self._context.stop.is_set() or self._membership.members().keys() != members.keys()
+        """A long pass would go on sending files to nodes that have died or given notice since it began."""
+        return self._context.stop.is_set() or self._membership.members() != members
 
     def close(self) -> None:
         self._closed.set()
@@ -216,7 +216,7 @@ class _Maintenance:
         held = list(self._holdings.compare(listing))
         if not all(map(self._holdings.is_sealed, listing.keys() - unknown - suspended.keys())):
             scrub_bytes *= _SCRUB_SHARE_WHEN_BUSY
-        due = self._stuck.due(filter(repair.wants, held), circumstances=(members.keys(), repair.draining))
+        due = self._stuck.due(filter(repair.wants, held), circumstances=(members, repair.draining))
         for holding in [*self._scrub(held, unknown, scrub_bytes), *due]:
             if self._is_outdated(members):
                 return

@@ -1,46 +1,47 @@
 """What a node does between SIGTERM and its end: it tells the cluster, and hands over what only it has.
 
-The job's side of this is in `crates/scheduler/src/notice.rs`. No promise rests on either: a node that goes sooner is
-lost like any other.
+The job's side of this is in `crates/scheduler/src/notice.rs`. A node whose time ends first is lost like any other.
 """
 
 import contextlib
 import logging
+import math
+import time
 
 from kestrel import _native
 from kestrel.cluster.catalog import catalog, records
-from kestrel.cluster.catalog.copies import CopyList, Overtaken
 from kestrel.cluster.context import Context
-from kestrel.cluster.disk import Disk
 from kestrel.cluster.etcd import Created, Etcd, Put
-from kestrel.cluster.membership import NODES, present
+from kestrel.cluster.membership import NODES
 from kestrel.cluster.redundancy import Redundancy
-from kestrel.cluster.repair import health
-from kestrel.cluster.repair.repair import Absences, Repair
+from kestrel.cluster.repair.last_copies import LastCopies
+from kestrel.errors import KestrelError
 from kestrel.runtime.member import RECEIPT_PREFIX, Member
 
 log = logging.getLogger(__name__)
 
 #: How often a node looks whether it may go. The first wait also lets it hear of others that were stopped with it.
 _LOOK_SECONDS = 0.2
+#: While most hosts are stopping, an etcd that is silent for longer than this is taken to have stopped with them.
+_ELECTION_SECONDS_MAX = 10
 
 
-def hand_over(context: Context) -> None:
-    """Returns once no job needs this node and no file has its last copy here, or it is plain that all hosts are stopping."""
-    etcd, node = context.etcd, context.node.name
-    if not (revision := _announce(context)):
-        return
-    jobs, served = running_jobs(etcd), None
-    while not context.stop.wait(_LOOK_SECONDS) and (staying := _staying(context)):
-        is_free = all(has_released(etcd, job, node, revision) or _has_stopped(etcd, job) for job in jobs)
-        # It looks once more at the end, since a job may have committed files here meanwhile.
-        if is_free or served != staying.keys():
-            served = staying.keys() if _send_last_copies(context, staying) else None
-        if is_free and served:
-            for job in jobs:
-                _send_receipts(context, job.folder, staying)
-            log.info("%s has handed over, and leaves", node)
-            return
+def hand_over(context: Context) -> bool:
+    """Returns true once the node may go, or false if its stay in the cluster ends first. It outlasts every error."""
+    leaver, failing_since = _Leaver(context), math.inf
+    while not context.stop.is_set():
+        try:
+            if leaver.may_go():
+                return True
+            failing_since = math.inf
+        except (KestrelError, OSError, _native.StoreError) as error:
+            log.warning("the hand-over is tried again: %s", error)
+            failing_since = min(failing_since, time.monotonic())
+            is_etcd_gone = time.monotonic() - failing_since > _ELECTION_SECONDS_MAX
+            if not leaver.staying() or (is_etcd_gone and leaver.is_cluster_stopping()):
+                return True
+        context.stop.wait(_LOOK_SECONDS)
+    return False
 
 
 def running_jobs(etcd: Etcd) -> list[records.Job]:
@@ -70,40 +71,54 @@ def _announce(context: Context) -> int:
     return outcome.revision if outcome.succeeded else 0
 
 
-def _staying(context: Context) -> dict[str, Member]:
-    """The nodes that can take over. There are none if most hosts are off or leaving, as when the cluster is stopped."""
-    drained, members = catalog.draining(context.etcd), context.membership.members()
-    staying = {
-        name: member
-        for name, member in members.items()
-        if name != context.node.name and name not in drained and not member.notice_seconds
-    }
-    hosts = {node.host for node in context.config.nodes.values() if node.name not in drained}
-    return staying if 2 * len({member.host for member in staying.values()}) >= len(hosts) else {}
+class _Leaver:
+    """One node's hand-over, which survives a failure at any step."""
 
+    def __init__(self, context: Context) -> None:
+        self._context, self._etcd, self._node = context, context.etcd, context.node.name
+        self._files = LastCopies(context, self.staying)
+        self._announced, self._drained = 0, set[str]()
+        self._jobs: list[records.Job] | None = None
+        #: The nodes that stayed when all files were last found to be safe.
+        self._safe_with: set[str] = set()
 
-def _send_last_copies(context: Context, staying: dict[str, Member]) -> bool:
-    """Copies each durable file that no node that stays can serve. Returns false if that is worth trying again.
+    def may_go(self) -> bool:
+        """Takes a step. True once no job needs the node and it has no last copy, or if no other node stays."""
+        etcd, node = self._etcd, self._node
+        if not self._announced:
+            self._announced = _announce(self._context)
+            return False
+        if self._jobs is None:
+            self._jobs = running_jobs(etcd)
+        self._drained = catalog.draining(etcd)
+        if not (staying := self.staying()):
+            return True
+        is_free = self.is_cluster_stopping() or all(
+            has_released(etcd, job, node, self._announced) or _has_stopped(etcd, job) for job in self._jobs
+        )
+        # It looks once more at the end, since a job may have committed files here meanwhile.
+        if is_free or self._safe_with != staying.keys():
+            self._safe_with = {*staying} if self._files.send() else set()
+        if not (is_free and self._safe_with):
+            return False
+        for job in self._jobs:
+            _send_receipts(self._context, job.folder, staying)
+        log.info("%s has handed over, and leaves", node)
+        return True
 
-    Its other files are left to repair, so that a restart copies nothing.
-    """
-    etcd, node, client = context.etcd, context.node.name, context.config.store_client()
-    held = [(folder, file) for folder, _, file in health.all_files(etcd) if node in file.nodes]
-    partners = {member.name: member for _, file in held for member in present(file.nodes, staying)}
-    answering = staying.keys() - health.silent_members(client, partners)
-    members = context.membership.members()
-    repair = Repair(node, members, (), Absences(0), Disk(context.node.dir), client)
-    is_done = True
-    for folder, file in held:
-        if node in members and answering.isdisjoint(file.nodes):
-            listed = CopyList.read(etcd, folder, file)
-            targets = repair.redundancy.shortlist([members[node]], present(answering, staying))
-            with contextlib.suppress(Overtaken):
-                for target in targets:
-                    if answering.isdisjoint(listed.copies.nodes):
-                        repair.hand_over(listed, target)
-            is_done &= not targets or not answering.isdisjoint(listed.copies.nodes)
-    return is_done
+    def staying(self) -> dict[str, Member]:
+        """The nodes that can take over, as last heard."""
+        return {
+            name: member
+            for name, member in self._context.membership.members().items()
+            if name != self._node and name not in self._drained and not member.notice_seconds
+        }
+
+    def is_cluster_stopping(self) -> bool:
+        """Whether most hosts are off or leaving. No job is waited for then."""
+        nodes = self._context.membership.topology().complete(self._context.config).nodes
+        hosts = {node.host for node in nodes.values() if node.name not in self._drained}
+        return 2 * len({member.host for member in self.staying().values()}) < len(hosts)
 
 
 def _send_receipts(context: Context, folder: str, staying: dict[str, Member]) -> None:

@@ -16,6 +16,7 @@ from typing import Protocol
 from kestrel import _native
 from kestrel.cluster.catalog.copies import CopyList
 from kestrel.cluster.catalog.manifest import Copies
+from kestrel.cluster.copy_check import ONE_COPY, CopyCheck
 from kestrel.cluster.disk import Disk, State
 from kestrel.cluster.membership import present
 from kestrel.cluster.redundancy import Redundancy
@@ -99,16 +100,18 @@ class Repair:
                 log.warning("the copy of %s here is %s", listed, state)
             elif self._must_send(copies):
                 self.send(listed, [self.members[self.node].peer])
-            elif self._is_spare(copies) and self._proven_elsewhere(listed, self.redundancy):
-                self._remove(listed)
+            elif self._is_spare(copies) and (others := self._proven_elsewhere(listed, self.redundancy)):
+                self._remove(listed, others)
         elif state == State.MISSING:
             if self.node in copies.leaving:
                 listed.strike(self.node)
-        elif self._proven_elsewhere(listed, Redundancy(1, 1) if state == State.FOREIGN else self.redundancy):
-            self._remove(listed)
+        elif others := self._proven_elsewhere(
+            listed, ONE_COPY if state == State.FOREIGN else self.redundancy
+        ):
+            self._remove(listed, others)
         elif state == State.GOOD and self._make_durable(listed):
             # From an older disk, or a repair cut short. It may be the last copy there is.
-            listed.add(self.members[self.node])
+            listed.take_back(self.members[self.node])
             log.info("took %s back into use", listed)
 
     def _staying(self, nodes: Iterable[str]) -> list[Member]:
@@ -170,23 +173,19 @@ class Repair:
         listed.add(target)
         return True
 
-    def _proven_elsewhere(self, listed: CopyList, redundancy: Redundancy) -> bool:
-        """Has other listed nodes read their copies through, now."""
-        others = self._staying(set(listed.copies.nodes) - {self.node})
-        return redundancy.is_met(others) and redundancy.is_met(m for m in others if self._holds(m, listed))
-
-    def _holds(self, member: Member, listed: CopyList) -> bool:
-        try:
-            return self.client.verify(member.peer, str(listed)).checksum == listed.checksum
-        except _native.StoreError:
-            return False
+    def _proven_elsewhere(self, listed: CopyList, rule: Redundancy) -> list[Member]:
+        """Other listed nodes that stay, and have just read their copies back. Empty unless they meet `rule`."""
+        others = self._staying(node for node in listed.copies.nodes if node != self.node)
+        if rule.is_met(others):
+            others = CopyCheck(self.client).good_holders(others, listed.folder, listed.file, rule)
+        return others if rule.is_met(others) else []
 
     def _make_durable(self, listed: CopyList) -> bool:
         return not self.client.confirm(self.members[self.node].peer, [(str(listed), listed.file.checksum)])
 
-    def _remove(self, listed: CopyList) -> None:
+    def _remove(self, listed: CopyList, others: list[Member]) -> None:
         # Fenced anew even if it is already: an earlier, unanswered request may yet lift that fence.
-        listed.fence(self.node, [m.name for m in self._staying(set(listed.copies.nodes) - {self.node})])
+        listed.fence(self.node, others)
         self.disk.delete(str(listed))
         listed.strike(self.node)
         log.info("removed a spare copy of %s", listed)

@@ -13,8 +13,9 @@ from kestrel.cluster.catalog import catalog
 from kestrel.cluster.catalog.copies import CopyList, Overtaken
 from kestrel.cluster.catalog.manifest import DurableFile
 from kestrel.cluster.config import Config
+from kestrel.cluster.copy_check import CopyCheck, Verdict, judge_file
 from kestrel.cluster.etcd import Etcd
-from kestrel.cluster.failures import explain, is_loss
+from kestrel.cluster.failures import explain
 from kestrel.cluster.storage.upload import takers
 from kestrel.core.parallel import in_parallel
 from kestrel.errors import DataLostError, KestrelError, UnavailableError
@@ -51,7 +52,7 @@ def confirm_copies(
             failure = error
             time.sleep(_RETRY_SECONDS)
             continue
-        if etcd.txn([membership.is_unchanged(member) for member in holders]).succeeded:
+        if etcd.txn(membership.can_be_relied_on(etcd, holders)).succeeded:
             return
         failure = Overtaken()
     if isinstance(failure, KestrelError):
@@ -74,8 +75,7 @@ class _Attempt:
         self.files = catalog.locate(etcd, folder)
         self._members: Mapping[str, Member] = membership.members(etcd)
         self._takers, self._redundancy = takers(etcd)
-        #: The error of each node that is not to be asked again.
-        self._failures: dict[str, _native.StoreError] = {}
+        self._check = CopyCheck(client)
 
     def holders(self, file: DurableFile) -> list[Member]:
         """Members on two hosts that have a good copy, and are listed for it."""
@@ -85,61 +85,41 @@ class _Attempt:
         raise Overtaken
 
     def _holders(self, file: DurableFile) -> list[Member]:
-        listed = CopyList.read(self._etcd, self._folder, file)
-        asked = [self._members[node] for node in listed.copies.nodes if node in self._members]
-        good = [member for member in asked if self._holds(member, listed)]
-        targets = [member for name, member in self._takers.items() if name not in listed.copies.leaving]
-        random.shuffle(targets)
-        good = good or [self._store_again(listed, targets)]
-        while not self._redundancy.is_met(good):
-            if not (targets := self._redundancy.targets(good, targets)):
-                what = f"these points are {self._owner}, but no {self._redundancy.next_holder(good)} took {file.name}"
-                raise explain(what, list(self._failures.values()))
-            if self._copy(listed, good, target := targets.pop(0)):
-                good.append(target)
+        listed, rule = CopyList.read(self._etcd, self._folder, file), self._redundancy
+        leaving = membership.present({*listed.copies.nodes} - self._takers.keys(), self._members)
+        if not (good := self._check.make_safe(listed, rule, self._takers, leaving)):
+            self._store_again(listed)
+            good = self._check.make_safe(listed, rule, self._takers)
+        if not rule.is_met(good):
+            what = f"these points are {self._owner}, but no {rule.next_holder(good)} took {file.name}"
+            raise explain(what, list(self._check.errors.values()))
         return good
 
-    def _holds(self, member: Member, listed: CopyList) -> bool:
-        if member.name not in self._failures:
-            with self._noting_failure(member):
-                return self._client.verify(member.peer, str(listed)).checksum == listed.file.checksum
-        return False
-
-    def _store_again(self, listed: CopyList, targets: list[Member]) -> Member:
+    def _store_again(self, listed: CopyList) -> None:
         """Gives the file a first holder, or raises."""
         file, data = listed.file, self._original.remake(listed.file, self.files)
-        for target in (member for member in targets if member.name not in self._failures):
-            with self._noting_failure(target):
+        for target in random.sample(list(self._takers.values()), len(self._takers)):
+            if target.name in listed.copies.leaving or not self._check.may_take(target):
+                continue
+            try:
                 trial = self._client.put(target.peer, f"{self._original.scratch}/trial-{file.name}", data)
                 if trial.checksum != file.checksum:
                     break
                 self._client.put(target.peer, str(listed), data)
-                listed.add(target)
-                return target
+            except _native.StoreError as error:
+                self._check.note_refusal(target, error)
+            else:
+                return listed.add(target)
         raise self._no_copy(listed)
 
-    def _copy(self, listed: CopyList, sources: list[Member], target: Member) -> bool:
-        if target.name not in self._failures:
-            with self._noting_failure(target):
-                self._client.copy(target.peer, str(listed), listed.file.checksum, [m.peer for m in sources])
-                listed.add(target)
-                return True
-        return False
-
-    @contextlib.contextmanager
-    def _noting_failure(self, member: Member):
-        try:
-            yield
-        except _native.StoreError as error:
-            if not is_loss(error):
-                self._failures[member.name] = error
-
     def _no_copy(self, listed: CopyList) -> KestrelError:
-        lead = f"these points are {self._owner}, but"
-        nodes = listed.copies.nodes
-        if silent := [node for node in nodes if node not in self._members or node in self._failures]:
-            return UnavailableError(
-                f"{lead} a part of it is at best on {' and '.join(silent)}, now down or failing; "
-                f"bring one back, or if they are gone for good, {self._remedy}"
-            )
-        return DataLostError(f"{lead} every copy of a part of it is gone; {self._remedy}")
+        lead, file = f"these points are {self._owner}, but", listed.file._replace(nodes=listed.copies.nodes)
+        finding = judge_file(self._check, self._etcd, self._folder, file)
+        if finding.verdict is Verdict.LOST:
+            return DataLostError(f"{lead} every copy of a part of it is gone; {self._remedy}")
+        if not finding.silent:
+            return UnavailableError(f"{lead} a part of it is being repaired; run it again")
+        return UnavailableError(
+            f"{lead} a part of it is at best on {' and '.join(finding.silent)}, now down or failing; "
+            f"bring one back, or if they are gone for good, {self._remedy}"
+        )
