@@ -3,10 +3,12 @@
 from collections.abc import Collection
 from dataclasses import dataclass, replace
 
+from kestrel.cluster import topology
 from kestrel.cluster.catalog import keys
 from kestrel.cluster.catalog.manifest import Copies, DurableFile
 from kestrel.cluster.etcd import Absent, Clause, Etcd, Exists, Modified, Put
-from kestrel.cluster.membership import can_be_relied_on, is_unchanged
+from kestrel.cluster.membership import can_be_relied_on, is_unchanged, present, stores
+from kestrel.cluster.redundancy import Redundancy
 from kestrel.runtime.member import Member
 
 
@@ -88,6 +90,15 @@ class CopyList:
         if not outcome.succeeded:
             raise Overtaken
         self.copies, self.revision = copies, outcome.revision
+
+
+def meet_the_rule(etcd: Etcd, files: Collection[DurableFile]) -> list[Clause]:
+    """The condition that the cluster's racks and copies stay as they are now. Empty if the files' holders fall short of them."""
+    recorded, members = etcd.get(topology.KEY), stores(etcd)
+    rule = Redundancy.of(members.values())
+    if all(rule.is_met(present(file.nodes, members)) for file in files):
+        return [Modified(topology.KEY, recorded.modified if recorded else 0)]
+    return []
 
 
 def _without(nodes: tuple[str, ...], node: str) -> tuple[str, ...]:
