@@ -7,7 +7,7 @@ import contextlib
 from collections.abc import Callable, Iterable, Iterator
 from concurrent.futures import ThreadPoolExecutor, as_completed
 
-from kestrel.cluster import membership, web
+from kestrel.cluster import membership, topology, web
 from kestrel.cluster.config import Config
 from kestrel.cluster.etcd import Etcd, Get
 from kestrel.cluster.etcd.cold_start import latest_generation
@@ -41,10 +41,17 @@ def answer(fence: Fence, body: bytes) -> str:
 
 def doubt(config: Config, etcd: Etcd) -> str | None:
     """Why another catalog may have begun, and the remedy. None if that is ruled out."""
-    if not write_offs.are_kept(config):
+    if config.settings.etcd_endpoints:
+        return None
+    if not (write_offs.are_kept(config) or write_offs.are_kept(topology.whole(config, etcd))):
         return None
     gets = [Get(write_offs.LEFT_OUT, True), Get(write_offs.WRITTEN_OFF, True), Get(write_offs.AT_RESTORE)]
-    (desired,), left_out, published, at_restore = etcd.txn(then=[Get(DESIRED_MEMBERS), *gets]).reads
+    gets += [Get(DESIRED_MEMBERS), Get(write_offs.COUNTS_BY, True), Get(topology.KEY)]
+    left_out, published, at_restore, (desired,), counts, record = etcd.txn(then=gets).reads
+    recorded = topology.Topology.of(next(iter(record), None))
+    config = recorded.complete(config)
+    in_order = list({**recorded.hosts, **config.hosts})
+    sizes = dict.fromkeys(in_order, len(recorded.hosts or in_order)) | write_offs.by_host(counts)
     if hosts := ", ".join(write_offs.by_host(left_out)):
         return (
             f"too few hosts have joined the restored catalog, and the old one may still run on {hosts}: "
@@ -58,7 +65,8 @@ def doubt(config: Config, etcd: Etcd) -> str | None:
         for host, is_sure in hosts:
             silent.discard(host)
             (sure if is_sure else unsure).add(host)
-            if exclusion.may_go_on(written_off, silent, len(sure), len(config.hosts), unsure - sure):
+            is_heard = [each in sure for each in in_order]
+            if exclusion.may_go_on_at_every_size(written_off, silent, is_heard, sizes, unsure - sure):
                 return None
     restarted = [host for host in sorted(unsure - sure) if exclusion.has_pair([*silent, host], written_off)]
     partners = f", perhaps with {', '.join(restarted)}, which may have forgotten it" * bool(restarted)

@@ -15,6 +15,10 @@ caught up, which is when it first finds that the catalog may go on. Meanwhile it
 no pair whose other host is silent, and writes off nobody. To a restored catalog it brings itself as written off.
 An operator who vouches for the members' disks says that there was no restore, and that catches up those who were on.
 
+A cluster grows, and a host that is cut off does not hear of that. So each control host notes the hosts that it *counts by*,
+which are the first so many of the topology, and tells the catalog how many. It is part of a pair only once enough of
+those very hosts have joined, and a catalog goes on only if it may at every size that a suspect could be counting by.
+
 These functions are pure, and `tests/cluster/restore/test_exclusion_model.py` checks them in every case.
 """
 
@@ -88,6 +92,36 @@ def may_go_on(
     """
     suspects = [silent, *([one, other] for one in silent for other in unsure)]
     return heard >= hosts_to_go_on(hosts) or not any(has_pair(each, write_offs) for each in suspects)
+
+
+def may_begin_by_own_counts(
+    write_offs: WriteOffs, joined: Collection[str], counted_by: Mapping[str, Collection[str]]
+) -> bool:
+    """`may_begin`, where each control host of `write_offs` counts only the hosts that it has noted."""
+    return any(
+        all(
+            may_begin({host: write_offs[host] for host in pair}, len({*hosts} & {*joined}), len(hosts))
+            for hosts in (counted_by[host] for host in pair)
+        )
+        for pair in itertools.combinations(write_offs, 2)
+    )
+
+
+def may_go_on_at_every_size(
+    write_offs: WriteOffs,
+    silent: Collection[str],
+    is_heard: Sequence[bool],
+    sizes: Mapping[str, int],
+    unsure: Collection[str] = (),
+) -> bool:
+    """`is_heard` is for every host, in the topology's order. Each control host counts by at least its `sizes` of them."""
+    pairs = (pair for pair in itertools.combinations([*silent, *unsure], 2) if has_pair(pair, write_offs))
+    smallest = min([len(is_heard), *(sizes[host] for pair in pairs for host in pair)])
+    return all(
+        may_go_on(write_offs, silent, heard, size, unsure)
+        for size, heard in enumerate(itertools.accumulate(map(int, is_heard)), 1)
+        if size >= smallest
+    )
 
 
 def better_founder(

@@ -2,7 +2,7 @@
 
 import contextlib
 
-from kestrel.cluster import membership
+from kestrel.cluster import membership, topology
 from kestrel.cluster.config import Config
 from kestrel.cluster.errors import Rejected
 from kestrel.cluster.etcd import Clause, Delete, Etcd, Exists, Get, Modified, Put, cold_start, connect
@@ -11,6 +11,7 @@ from kestrel.cluster.etcd.fence import Fence
 from kestrel.cluster.etcd.members import DESIRED_MEMBERS
 from kestrel.cluster.restore import census, exclusion
 from kestrel.cluster.restore.write_offs import (
+    COUNTS_BY,
     LEFT_OUT,
     WRITTEN_OFF,
     Note,
@@ -46,8 +47,13 @@ class RollCall:
             self._step(self._etcd.anew())
 
     def _step(self, etcd: Etcd) -> None:
-        gets = [Get(LEFT_OUT, True), Get(WRITTEN_OFF, True), Get(WRITTEN_OFF + self._me)]
-        left_out, published, own = etcd.txn(then=gets, fast=True).reads
+        gets = [
+            Get(LEFT_OUT, True),
+            Get(WRITTEN_OFF, True),
+            Get(WRITTEN_OFF + self._me),
+            Get(COUNTS_BY + self._me),
+        ]
+        left_out, published, own, size = etcd.txn(then=gets, fast=True).reads
         left_out, published, old = by_host(left_out), by_host(published), self._file.read()
         if self._me in left_out and not cold_start.is_superseded(report := self._disk.report(), report.seen):
             etcd.delete(LEFT_OUT + self._me)
@@ -59,7 +65,8 @@ class RollCall:
             new = self._survey(etcd, old, published)
         else:
             return
-        if new != old or published.get(self._me) != sorted(new.written_off):
+        is_size_told = not new.hosts or by_host(size) == {self._me: len(new.hosts)}
+        if new != old or published.get(self._me) != sorted(new.written_off) or not is_size_told:
             self._publish(etcd, old, new, Modified(WRITTEN_OFF + self._me, own[0].modified if own else 0))
         elif not left_out:
             self._is_note_current = True
@@ -84,26 +91,31 @@ class RollCall:
                 written_off.add(self._me)
         retired = frozenset(host for host in drained if host in published.get(host, ()))
         members = desired.value["hosts"] if self._me in desired.value["hosts"] else ()
-        return Note(frozenset(written_off), retired, frozenset(members))
+        return Note(frozenset(written_off), retired, frozenset(members), frozenset(topology.read(etcd).hosts))
 
     def _publish(self, etcd: Etcd, old: Note, new: Note, is_latest: Clause) -> None:
         """A write-off is on the disk before it is in the catalog, and stays there longer."""
-        self._file.write(Note(old.written_off | new.written_off, old.retired & new.retired, old.members))
+        self._file.write(
+            Note(old.written_off | new.written_off, old.retired & new.retired, old.members, new.hosts)
+        )
         still_drained = [
             Exists(membership.DRAINING + self._nodes[host][0]) for host in new.retired - old.retired
         ]
-        write = Put(WRITTEN_OFF + self._me, sorted(new.written_off))
-        if etcd.txn([is_latest, *still_drained], [write]).succeeded:
+        writes = [Put(WRITTEN_OFF + self._me, sorted(new.written_off))]
+        writes += [Put(COUNTS_BY + self._me, len(new.hosts))] if new.hosts else []
+        if etcd.txn([is_latest, *still_drained], writes).succeeded:
             self._file.write(new)
             self._is_note_current = True  # Or it has just written itself off, which covers whatever it lacks.
 
     def _begin(self, etcd: Etcd, left_out: list[str], published: exclusion.WriteOffs) -> None:
-        hosts, joined = len(self._config.hosts), {node.host for node in membership.members(etcd).values()}
+        hosts = topology.whole(self._config, etcd).hosts.keys()
+        joined = {node.host for node in membership.members(etcd).values()}
         # A host may have lost its disk since it told this catalog, and have gone back to the old one.
         notes = ask_notes(self._config, published.keys() & self._nodes.keys())
         written_off = {host: note.written_off.union(published[host]) for host, note in notes.items()}
-        if exclusion.may_begin(written_off, len(joined), hosts):
+        counted_by = {host: note.hosts or hosts for host, note in notes.items()}
+        if exclusion.may_begin_by_own_counts(written_off, joined, counted_by):
             writes = [Delete(LEFT_OUT, prefix=True)]
-            if exclusion.is_small(hosts):
+            if exclusion.is_small(len(hosts)):
                 writes = [write for host in left_out for write in give_up(host)]
             etcd.txn([Exists(LEFT_OUT + host) for host in left_out], writes)

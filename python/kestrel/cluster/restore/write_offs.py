@@ -20,6 +20,8 @@ from kestrel.errors import ConflictError, InputError, KestrelError, UnavailableE
 
 #: For each control host, the hosts that it has written off. Never more than its disk says, but for a person's word.
 WRITTEN_OFF = "etcd/written-off/"
+#: For each control host, how many hosts it counts by. Never more than its disk says. A restore keeps these.
+COUNTS_BY = "etcd/counts-by/"
 #: The hosts that a restore went ahead without, if they could run the old catalog. It acknowledges nothing meanwhile.
 LEFT_OUT = "etcd/left-out/"
 #: The control hosts that there were at the restore. Their disks may hold notes that they gave to another catalog.
@@ -41,6 +43,8 @@ class Note(NamedTuple):
     retired: frozenset[str] = frozenset()
     #: The members of etcd, if it was one of them. This outlasts the loss of its member's data.
     members: frozenset[str] = frozenset()
+    #: The hosts of the topology when it last looked.
+    hosts: frozenset[str] = frozenset()
 
     def encode(self) -> str:
         """In JSON."""
@@ -81,7 +85,7 @@ def are_kept(config: Config) -> bool:
 
 
 def by_host(entries: Iterable[Entry]) -> dict:
-    """From the keys under `WRITTEN_OFF` or `LEFT_OUT`."""
+    """From the keys under `WRITTEN_OFF`, `COUNTS_BY` or `LEFT_OUT`."""
     return {entry.key.rpartition("/")[2]: entry.value for entry in entries}
 
 
