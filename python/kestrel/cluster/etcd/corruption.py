@@ -16,6 +16,7 @@ from typing import NamedTuple
 
 from kestrel import _native
 from kestrel.cluster import web
+from kestrel.cluster.config import Config
 from kestrel.cluster.errors import Rejected
 from kestrel.cluster.etcd.client import DISAGREEMENT, Get
 from kestrel.cluster.etcd.cold_start import VOTERS
@@ -189,15 +190,19 @@ class CorruptionCheck:
         """None unless this member and another are in `progress`, and all that are gave a hash."""
         if self._me not in progress or len(progress) < 2:
             return None
-        config, revision = self._config, min(each.revision for each in progress.values())
-        command = ["endpoint", "hashkv", f"--rev={revision}", "--write-out=json"]
-        command.append(f"--command-timeout={_SLOW_SECONDS}s")
-        done = etcdctl(config, list(progress), command, capture_output=True, text=True)
-        if done.returncode:
-            return None
-        answers = {each["Endpoint"]: each["HashKV"] for each in json.loads(done.stdout)}
-        spans = {(each["header"]["cluster_id"], each.get("compact_revision")) for each in answers.values()}
-        if len(spans) > 1:
-            return None
-        hashes = {host: answers[config.hosts[host].etcd_url].get("hash", 0) for host in progress}
-        return _Comparison(spans.pop()[0], hashes)
+        return compare(self._config, list(progress), min(each.revision for each in progress.values()))
+
+
+def compare(config: Config, hosts: list[str], revision: int) -> _Comparison | None:
+    """Has the members on `hosts` hash their databases up to `revision`. None unless all do, over the same revisions."""
+    command = ["endpoint", "hashkv", f"--rev={revision}", "--write-out=json"]
+    command.append(f"--command-timeout={_SLOW_SECONDS}s")
+    done = etcdctl(config, hosts, command, capture_output=True, text=True)
+    if done.returncode:
+        return None
+    answers = {each["Endpoint"]: each["HashKV"] for each in json.loads(done.stdout)}
+    spans = {(each["header"]["cluster_id"], each.get("compact_revision")) for each in answers.values()}
+    if len(spans) > 1:
+        return None
+    hashes = {host: answers[config.hosts[host].etcd_url].get("hash", 0) for host in hosts}
+    return _Comparison(spans.pop()[0], hashes)

@@ -8,13 +8,14 @@ from __future__ import annotations
 import contextlib
 import logging
 import signal
+import tempfile
 import time
 from collections.abc import Sequence
 from pathlib import Path
 
+from kestrel.cluster import topology
 from kestrel.cluster.catalog import keys, records
 from kestrel.cluster.config import Config
-from kestrel.cluster.errors import Garbled
 from kestrel.cluster.etcd import (
     Clause,
     Created,
@@ -27,6 +28,7 @@ from kestrel.cluster.etcd import (
     Put,
     connect,
     connect_to,
+    corruption,
 )
 from kestrel.cluster.etcd import members as etcd_members
 from kestrel.cluster.etcd.cold_start import is_superseded, latest_generation, successors
@@ -45,30 +47,67 @@ from kestrel.errors import ConflictError, InputError, NotFoundError, Unavailable
 
 log = logging.getLogger(__name__)
 
+#: Of a transaction's 128.
+_READS_AT_ONCE = 100
 _INTERRUPTED = (
     "the catalog was restored from a backup made while it ran; see `kestrel orphans`, or run it again"
 )
 
 
 def backup(config: Config, file: Path) -> None:
-    """Replaces `file` by a snapshot that holds everything acknowledged or committed before the call."""
+    """Replaces `file` by a snapshot that holds everything acknowledged or committed before the call.
+
+    It is taken from a member whose records pass their checksums, and whose database a second member has too.
+    """
     if not file.parent.is_dir():
         raise NotFoundError(f"there is no folder {file.parent}")
-    problem = "no member of etcd answers"
-    for host in etcd_members.members(config, gate.passed(config, connect(config))):
-        with contextlib.suppress(UnavailableError):
+    etcd = gate.passed(config, connect(config))
+    config, problem = topology.whole(config, etcd), "no member of etcd answers"
+    voters = [host for host, each in etcd_members.members(config, etcd).items() if not each.is_learner]
+    try:
+        drafts = tempfile.TemporaryDirectory(prefix=".draft-", dir=file.parent)
+    except OSError as error:
+        raise InputError(f"cannot write to {file.parent}: {error.strerror}") from None
+    with drafts:
+        for host in voters:
             try:
-                # Through the log, so this member has caught up. A restore has to read these records.
-                needed = [Get(DESIRED_MEMBERS), Get(keys.JOBS, True), Get(keys.WRITING, True)]
-                connect_to(config, [host], 0).txn(then=needed)
-            except Garbled as error:
+                _save(config, host, voters, draft := Path(drafts.name, file.name))
+            except UnavailableError as error:
                 problem = str(error)
-                continue
-            done = etcdctl(config, [host], ["snapshot", "save", str(file)], capture_output=True, text=True)
-            if not done.returncode:
+            else:
+                draft.replace(file)
                 return sync(file.parent)
-            problem = done.stderr.strip().rpartition("\n")[2]
     raise UnavailableError(f"no backup was made: {problem}")
+
+
+def _save(config: Config, host: str, voters: list[str], draft: Path) -> None:
+    """Saves the database of the member on `host`. Raises `UnavailableError` unless that is shown to be sound."""
+    member = connect_to(config, [host], 0)
+    _read_every_record(member)
+    done = etcdctl(config, [host], ["snapshot", "save", str(draft)], capture_output=True, text=True)
+    if done.returncode:
+        raise UnavailableError(done.stderr.strip().rpartition("\n")[2])
+    _read_every_record(member)
+    # No checksum covers a record's revisions, or shows that a record is missing.
+    revision, others = member.txn().revision, []
+    for other in voters:
+        with contextlib.suppress(UnavailableError):
+            if other != host and connect_to(config, [other], 0).txn().succeeded:
+                others.append(other)
+    comparisons = (corruption.compare(config, [host, other], revision) for other in others)
+    if len(voters) > 1 and not any(found and len({*found.hashes.values()}) == 1 for found in comparisons):
+        member.report_disagreement()
+        raise UnavailableError(
+            f"no other member of etcd agrees with the one on {host}; try again in five minutes"
+        )
+
+
+def _read_every_record(member: Etcd) -> None:
+    """Raises `Garbled` if one fails its checksum."""
+    member.txn()  # Through the log, so this member has caught up.
+    (everything,) = member.txn(then=[Get("", prefix=True, keys_only=True)], fast=True).reads
+    for start in range(0, len(everything), _READS_AT_ONCE):
+        member.txn(then=[Get(entry.key) for entry in everything[start : start + _READS_AT_ONCE]], fast=True)
 
 
 def restore(config: Config, host: str, source: Path, without: Sequence[str], overwrite: bool) -> bool:
