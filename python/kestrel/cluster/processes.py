@@ -14,6 +14,7 @@ import json
 import logging
 import os
 import queue
+import re
 import shutil
 import subprocess
 import sys
@@ -33,6 +34,12 @@ _LOGGED_OFF_THE_DISK = ("head", "launcher", "raylet")
 #: Becomes the command that follows once it reads a line, and ends if its parent dies before writing one.
 #: So no server runs without a record: nothing could stop it, and it would hold its ports for good.
 _GATE = ("/bin/sh", "-c", 'read -r line && exec "$@" </dev/null', "sh")
+
+
+def environment(extra: Mapping[str, str] = {}) -> dict[str, str]:
+    """For a child process. It lacks etcd's variables, which are meant for another etcd, and would overrule or shadow flags."""
+    is_foreign = re.compile(r"ETCD(CTL|UTL)?_(?!UNSUPPORTED_ARCH$)").match
+    return {name: value for name, value in os.environ.items() if not is_foreign(name)} | dict(extra)
 
 
 def as_flags(options: dict[str, object]) -> list[str]:
@@ -137,9 +144,7 @@ class ProcessRegistry:
             options["process_group"] = 0
         with self.open_log(name) as log:
             streams = {"stdin": subprocess.PIPE, "stdout": log, "stderr": log, "bufsize": 0}
-            child = subprocess.Popen(
-                [*_GATE, *command], env={**os.environ, **env}, cwd="/", **streams, **options
-            )
+            child = subprocess.Popen([*_GATE, *command], env=environment(env), cwd="/", **streams, **options)
         self._children.append(child)
         with child.stdin as gate:
             _native.failpoint("host.before_record")

@@ -1,6 +1,5 @@
 """Runs etcd's own client, for backups and for `kestrel etcd ctl`."""
 
-import os
 import subprocess
 import tempfile
 from collections.abc import Sequence
@@ -8,7 +7,7 @@ from pathlib import Path
 
 from kestrel.cluster.config import Config
 from kestrel.cluster.etcd.server import SERVER_ENV, find_binary
-from kestrel.cluster.processes import as_flags
+from kestrel.cluster.processes import as_flags, environment
 
 
 def etcdctl(config: Config, hosts: Sequence[str], arguments: Sequence[str], **options):
@@ -25,4 +24,4 @@ def etcdctl_at(config: Config, urls: Sequence[str], arguments: Sequence[str], **
             flags[name] = Path(private, name)
             flags[name].write_text(text)
         command = [find_binary(config, "etcdctl"), *as_flags(flags), *arguments]
-        return subprocess.run(command, env={**os.environ, **SERVER_ENV}, check=False, **options)
+        return subprocess.run(command, env=environment(SERVER_ENV), check=False, **options)

@@ -11,7 +11,7 @@ from kestrel.cluster.config import Config
 from kestrel.cluster.errors import ConfigError
 from kestrel.cluster.etcd.connection import OWN_REQUEST_BYTES_MAX
 from kestrel.cluster.etcd.version import Version
-from kestrel.cluster.processes import ProcessRegistry, as_flags
+from kestrel.cluster.processes import ProcessRegistry, as_flags, environment
 
 SERVER_ENV = {"GOMAXPROCS": "4", "NO_PROXY": "*", "no_proxy": "*"}
 #: The options of a server that has no peers and a port that nobody knows, and that elects itself at once.
@@ -64,7 +64,11 @@ def server_version(config: Config, *flags: str) -> Version:
     binary = find_binary(config)
     try:
         done = subprocess.run(
-            [binary, *flags, "--version"], capture_output=True, timeout=_VERSION_SECONDS, check=False
+            [binary, *flags, "--version"],
+            env=environment(),
+            capture_output=True,
+            timeout=_VERSION_SECONDS,
+            check=False,
         )
     except (OSError, subprocess.TimeoutExpired) as error:
         raise ConfigError(f"cannot run {binary}: {getattr(error, 'strerror', 'it hangs')}") from None

@@ -26,7 +26,7 @@ from kestrel.cluster.etcd.disk import EtcdDisk, ask_hosts
 from kestrel.cluster.etcd.fence import RESTORED
 from kestrel.cluster.etcd.members import DESIRED_MEMBERS, REACHED
 from kestrel.cluster.etcd.server import ALONE, SERVER_ENV, find_binary, server_command
-from kestrel.cluster.processes import ProcessRegistry, as_flags
+from kestrel.cluster.processes import ProcessRegistry, as_flags, environment
 from kestrel.core.files import sync
 from kestrel.errors import ConflictError, InputError, UnavailableError
 
@@ -81,7 +81,9 @@ def new_generation(
         }
         if restore:
             tool = [find_binary(config, "etcdutl", "etcdctl"), "snapshot", "restore"]
-            done = subprocess.run([*tool, *restore, *as_flags(options)], capture_output=True, check=False)
+            done = subprocess.run(
+                [*tool, *restore, *as_flags(options)], env=environment(), capture_output=True, check=False
+            )
             if done.returncode:
                 raise InputError(f"etcd cannot restore that: {done.stderr.decode().strip()[-200:]}")
         with _private_etcd(registry.create(), options, bool(restore)) as etcd:
@@ -113,7 +115,7 @@ def _private_etcd(registry: ProcessRegistry, options: dict, is_restored: bool) -
     with (
         reservation,
         registry.open_log("etcd") as log,
-        subprocess.Popen(command, env={**os.environ, **SERVER_ENV}, stdout=log, stderr=log) as server,
+        subprocess.Popen(command, env=environment(SERVER_ENV), stdout=log, stderr=log) as server,
     ):
         try:
             etcd = connect_urls(registry.config, [url], patience=60)
