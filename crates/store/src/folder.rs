@@ -289,8 +289,7 @@ impl Folder {
             let (_lock, path) = (self.lock()?, self.path(name));
             if fs::metadata(&path)?.ino() == file.metadata()?.ino() {
                 self.0.quarantined.fetch_add(1, Ordering::Relaxed);
-                let leaf = name.as_str().rsplit('/').next().unwrap_or_default();
-                let kept = self.root().join("quarantine").join(format!("{}-{leaf}", unique()));
+                let kept = self.quarantine_path(name);
                 with_parent(&kept, || fs::rename(&path, &kept)).or_else(|_| fs::remove_file(&path))?;
                 file.set_modified(SystemTime::now())?;
             }
@@ -298,6 +297,11 @@ impl Folder {
         };
         // The caller is already reporting an error, and so will the next reader if the file stays.
         let _ = set_aside();
+    }
+
+    fn quarantine_path(&self, name: &Name) -> PathBuf {
+        let leaf = name.as_str().rsplit('/').next().unwrap_or_default();
+        self.root().join("quarantine").join(format!("{}-{leaf}", unique()))
     }
 
     /// A locked draft, open for reading and writing.
@@ -329,10 +333,20 @@ impl Folder {
     pub(crate) fn replace(&self, draft: &Path, name: &Name, stat: Stat) -> Result<()> {
         let _step = self.watch().writing();
         let (_lock, path) = (self.lock()?, self.path(name));
-        match File::open(&path).map_err(StoreError::from).and_then(|file| self.0.indexes.read(&file)) {
+        let opened = match File::open(&path) {
+            Err(error) if is_shortage(&error) => return Err(error.into()),
+            opened => opened.map_err(StoreError::from),
+        };
+        match opened.and_then(|file| self.0.indexes.read(&file)) {
             Ok((_, held)) => drop(held.expect(Some(stat.checksum))?),
             Err(error) if error.kind.is_loss() => {}
-            Err(error) => return Err(error),
+            // Nothing can tell which bytes it has, and it would keep a good copy off this disk for ever.
+            Err(_) => {
+                let kept = self.quarantine_path(name);
+                with_parent(&kept, || fs::rename(&path, &kept))?;
+                let _ = File::open(&kept).and_then(|file| file.set_modified(SystemTime::now()));
+                self.0.quarantined.fetch_add(1, Ordering::Relaxed);
+            }
         }
         Ok(with_parent(&path, || fs::rename(draft, &path))?)
     }
@@ -394,6 +408,12 @@ fn with_parent<T>(path: &Path, create: impl Fn() -> io::Result<T>) -> io::Result
         }
         (created, _) => created,
     }
+}
+
+/// Whether the process or the machine has run out of something, which says nothing about the file.
+fn is_shortage(error: &io::Error) -> bool {
+    use rustix::io::Errno;
+    matches!(Errno::from_io_error(error), Some(Errno::MFILE | Errno::NFILE | Errno::NOMEM))
 }
 
 fn age(file: &File) -> io::Result<Duration> {
