@@ -8,7 +8,7 @@ use pyo3::pybacked::PyBackedStr;
 type Names = (PyBackedStr, PyBackedStr, PyBackedStr);
 
 fn location((host, rack, copyset): &Names) -> Location<&str> {
-    Location { host, rack, copyset }
+    Location { host, rack: (!rack.is_empty()).then_some(rack), copyset }
 }
 
 #[pyclass(module = "kestrel._native", frozen)]

@@ -45,7 +45,7 @@ impl Penalty {
 pub struct Node {
     pub name: String,
     pub host: u32,
-    pub rack: u32,
+    pub rack: Option<u32>,
     copyset: u32,
     pub address: String,
     incarnation: u64,
@@ -150,7 +150,7 @@ impl Nodes {
     /// Returns whether the node has restarted since it was last seen.
     pub fn mark_up(&mut self, id: NodeId, member: Member) -> bool {
         let host = intern(&mut self.hosts, member.host);
-        self[id].rack = intern(&mut self.racks, member.rack);
+        self[id].rack = (!member.rack.is_empty()).then(|| intern(&mut self.racks, member.rack));
         self[id].copyset = intern(&mut self.copysets, member.copyset);
         self.residents.resize(self.hosts.len(), Vec::new());
         if !self.residents[host as usize].contains(&id) {

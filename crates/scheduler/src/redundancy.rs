@@ -7,8 +7,8 @@ use serde::Deserialize;
 pub struct Location<T> {
     /// Its machine.
     pub host: T,
-    /// The hosts of a rack may be lost together.
-    pub rack: T,
+    /// The hosts of a rack may be lost together. `None` if it is not known: it may then be any other host's.
+    pub rack: Option<T>,
     /// The few hosts that share files with each other where they can, so that few pairs of hosts hold any file's copies.
     pub copyset: T,
 }
@@ -33,12 +33,12 @@ impl Redundancy {
     pub fn is_met<T: PartialEq>(self, holders: impl IntoIterator<Item = Location<T>>) -> bool {
         let (mut hosts, mut racks) = (Vec::new(), Vec::new());
         holders.into_iter().any(|Location { host, rack, .. }| {
-            for (seen, name, wanted) in [(&mut hosts, host, self.copies), (&mut racks, rack, self.racks)] {
-                if seen.len() < wanted && !seen.contains(&name) {
-                    seen.push(name);
-                }
+            for (seen, name, wanted) in
+                [(&mut hosts, Some(host), self.copies), (&mut racks, rack, self.racks)]
+            {
+                seen.extend(name.filter(|name| seen.len() < wanted && !seen.contains(name)));
             }
-            (hosts.len(), racks.len()) == (self.copies, self.racks)
+            (hosts.len(), racks.len().max(1)) == (self.copies, self.racks)
         })
     }
 
@@ -48,7 +48,7 @@ impl Redundancy {
     /// A holder's rack will do while hosts are lacking, since two copies in one rack are better than one.
     pub fn rank<T: PartialEq + Copy>(self, holders: &[Location<T>], target: Location<T>) -> Option<u8> {
         let shares_host = holders.iter().any(|holder| holder.host == target.host);
-        let shares_rack = holders.iter().any(|holder| holder.rack == target.rack);
+        let shares_rack = target.rack.is_none() || holders.iter().any(|holder| holder.rack == target.rack);
         let shares_copyset = holders.first().is_some_and(|first| first.copyset == target.copyset);
         let has_hosts = || {
             holders.len() >= self.copies && Redundancy { racks: 1, ..self }.is_met(holders.iter().copied())
