@@ -144,7 +144,9 @@ def _rack_lines(state: dict) -> Iterator[str]:
         if rack["would_stop_etcd"]:
             risks.append(f"losing {rack['name']} would stop etcd, whose members should be in three racks")
     if stale := [host["name"] for host in state["hosts"] if host["has_old_rack"]]:
-        risks.append(f"not yet restarted with the rack that the cluster file names: {_some(stale)}")
+        risks.append(
+            f"this cluster file is old, or the hosts are not yet restarted with it: it has other racks for {_some(stale)}"
+        )
     yield f"racks   {len(state['racks'])}{'' if risks else ', and no file would be lost with any one'}"
     yield from (f"        {risk}" for risk in risks)
 

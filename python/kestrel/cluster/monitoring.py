@@ -12,7 +12,7 @@ from prometheus_client import generate_latest
 from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily
 
 from kestrel import _native
-from kestrel.cluster import membership
+from kestrel.cluster import membership, topology
 from kestrel.cluster.catalog import catalog, records
 from kestrel.cluster.config import Config, Node
 from kestrel.cluster.etcd import Etcd
@@ -37,11 +37,16 @@ def cluster_state(config: Config, etcd: Etcd) -> dict:
         members, failing = membership.members_and_failing(etcd)
     except UnavailableError as error:
         raise UnavailableError(status.why_no_quorum(config) or str(error)) from None
-    client = config.store_client()
+    client, whole, draining = config.store_client(), topology.whole(config, etcd), catalog.draining(etcd)
     with ThreadPoolExecutor(1) as pool:  # Both may wait for the same host.
         asking = pool.submit(silent_members, client, members)
-        state, draining = status.describe(config, etcd, members, failing), catalog.draining(etcd)
-    inventories = inventory.ask(config, members.keys() - asking.result())
+        state = status.describe(whole, etcd, members, failing)
+    # The topology never forgets a node. One that is drained, off and taken out of this file is not missed.
+    retired = draining - {*config.nodes, *members, *failing}
+    state["nodes"] = [node for node in state["nodes"] if node["name"] not in retired]
+    shown = {*config.hosts, *(node["host"] for node in state["nodes"])}
+    state["hosts"] = [host for host in state["hosts"] if host["name"] in shown]
+    inventories = inventory.ask(whole, members.keys() - asking.result())
     silent = asking.result() | {name for name, files in inventories.items() if files is None}
     for node in state["nodes"]:
         node["draining"] = node["name"] in draining
@@ -51,7 +56,7 @@ def cluster_state(config: Config, etcd: Etcd) -> dict:
     answering = {name: member for name, member in members.items() if name not in silent}
     # In this order, so that an orphan that is adopted meanwhile is counted by one of them.
     lone = lone_files(client, etcd, answering)
-    files = files_on_disks(config, etcd, inventories)
+    files = files_on_disks(whole, etcd, inventories)
     short = short_of_copies(etcd, members, silent, files)
     rack_of = {m.host: m.rack for m in members.values()} | {
         h["name"]: h["rack"] or "" for h in state["hosts"]

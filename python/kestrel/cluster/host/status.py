@@ -5,6 +5,7 @@ from __future__ import annotations
 import contextlib
 import threading
 
+from kestrel.cluster import topology
 from kestrel.cluster.config import Config, Host
 from kestrel.cluster.etcd import Etcd, connect_to
 from kestrel.cluster.etcd.disk import ask_host, ask_hosts
@@ -21,7 +22,7 @@ _MEMBER_PATIENCE_SECONDS = 3.0
 def describe(config: Config, etcd: Etcd, nodes: dict[str, Member], failing: dict[str, FailingNode]) -> dict:
     """The pids of supervisors, raylets and etcd are known only for the hosts of this machine."""
     head = etcd.get(HEAD_KEY, fast=True)
-    racks = {member.host: member.rack for member in nodes.values()}
+    racks = topology.read(etcd).racks | {member.host: member.rack for member in nodes.values()}
     return {
         "nodes": [
             _node(config, name, nodes.get(name), failing.get(name)) for name in {**config.nodes, **nodes}
@@ -58,7 +59,7 @@ def _pid(registry: ProcessRegistry, name: str) -> int | None:
 
 
 def _host(registry: ProcessRegistry, running_rack: str | None) -> dict:
-    """`running_rack` is what its nodes read as they started. None if it has no node up."""
+    """`running_rack` is the one that the cluster goes by. None if it does not know the host."""
     pids = {
         "pid": _pid(registry, "supervisor"),
         "raylet_pid": _pid(registry, "raylet"),
@@ -68,7 +69,7 @@ def _host(registry: ProcessRegistry, running_rack: str | None) -> dict:
         "name": registry.host.name,
         "address": registry.host.address,
         "dir": str(registry.host.dir),
-        "rack": registry.host.rack or running_rack or None,
+        "rack": running_rack or registry.host.rack or None,
         "has_old_rack": bool(registry.host.rack) and running_rack not in (None, registry.host.rack),
         **pids,
     }

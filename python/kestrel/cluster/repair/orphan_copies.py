@@ -18,7 +18,7 @@ from kestrel.cluster.catalog import catalog, keys
 from kestrel.cluster.catalog.manifest import Copies, Manifest
 from kestrel.cluster.config import Config
 from kestrel.cluster.etcd import Entry, Etcd, Get
-from kestrel.cluster.membership import NODES_ASKED_AT_ONCE
+from kestrel.cluster.membership import NODES_ASKED_AT_ONCE, every_node
 from kestrel.cluster.redundancy import Redundancy
 from kestrel.cluster.repair.repair import Repair
 from kestrel.cluster.restore import labels, orphans
@@ -178,7 +178,7 @@ class OrphanRepair:
             self._passes_to_skip = _PASSES_SKIPPED
 
     def _are_all_up(self, repair: Repair) -> bool:
-        return all(node in repair.members or node in repair.draining for node in self._config.nodes)
+        return every_node(self._config, self._etcd).keys() <= {*repair.members, *repair.draining}
 
     def _past_their_grace(
         self, repair: Repair, lone: list[LoneFile | _LoneLabel]

@@ -15,6 +15,7 @@ from kestrel.cluster import membership
 from kestrel.cluster.catalog import catalog
 from kestrel.cluster.catalog.manifest import DurableFile
 from kestrel.cluster.config import Config
+from kestrel.cluster.copy_check import CopyCheck, Verdict, judge_file
 from kestrel.cluster.etcd import Etcd
 from kestrel.cluster.failures import explain, is_loss
 from kestrel.cluster.membership import NODES_ASKED_AT_ONCE
@@ -152,15 +153,18 @@ class SealedFolder:
             what = f"{file.name} (part of {self._owner})"
             is_lost = len(peers) == len(file.nodes) and all(map(is_loss, errors))
             is_lost &= self._failing.keys().isdisjoint(file.nodes)  # Such a disk may yet come back whole.
+            down = [node for node in file.nodes if node not in self._members]
             if is_lost and was_lost:
-                raise DataLostError(f"every copy of {what} is gone or corrupt; {self._remedy}")
+                finding = judge_file(CopyCheck(self.client), self._etcd, self.folder, file)
+                if finding.verdict is Verdict.LOST:
+                    raise DataLostError(f"every copy of {what} is gone or corrupt; {self._remedy}")
+                down = finding.silent
             was_lost = is_lost
             if any(error.kind == "denied" for error in errors) or is_last_try:
                 if errors and not is_loss(errors[0]):
                     raise explain(f"cannot read {what}", errors)
-                down = " and ".join(node for node in file.nodes if node not in self._members)
                 raise UnavailableError(
-                    f"cannot read {what}: it is only on {down or 'nodes that just lost it'}, now down; "
+                    f"cannot read {what}: it is only on {' and '.join(down) or 'nodes that just lost it'}, now down; "
                     f"bring one back, or if they are gone for good, {self._remedy}"
                 )
             time.sleep(_RETRY_SECONDS)
