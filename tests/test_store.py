@@ -229,3 +229,11 @@ def test_a_reader_cannot_fill_the_memory_with_requests(store):
             for download in downloads:
                 sum(1 for _ in download)
         assert store.client.get([store.peer], "f") == DATA
+
+
+def test_a_durable_copy_takes_the_place_of_one_that_cannot_be_read(tmp_path):
+    folder, path = _native.StoreFolder(tmp_path), tmp_path / "files/batch/shard"
+    path.parent.mkdir(parents=True)
+    path.symlink_to(path)  # It cannot be opened, and is not missing.
+    folder.put("batch/shard", DATA)
+    assert folder.get("batch/shard") == DATA and len(os.listdir(tmp_path / "quarantine")) == 1

@@ -596,3 +596,26 @@ def test_no_damage_to_the_only_member_makes_a_command_exit_with_1(start_rig, cap
                 failures += [f"{key}, {line}: {error}"] * (code == 1)
         rig.etcd.put(key, sound)
     assert not failures, "".join(failures)
+
+
+def test_a_backup_is_taken_from_a_sound_member_or_leaves_the_last_one_alone(start_rig, tmp_path):
+    rig, backup = start_rig(3), tmp_path / "backup"
+    rig.cluster.env |= {"ETCDCTL_ENDPOINTS": rig.config.hosts["host0"].etcd_url}
+    folder = rig.client.ingest("cards", rig.points(100), batch="monday").folder
+    put_without_checksum(rig, "note", '"as it was written"')
+    first, second, third = members(rig.config, rig.etcd)  # In the order in which a backup tries them.
+    damage_folder(rig, first, keys.batch("cards", "monday"), folder)
+    rig.kestrel("backup", backup)
+    bad = f'"folder":"{folder[:-1]}g'.encode()
+    assert bad not in backup.read_bytes()
+
+    overwrite(rig, first, bad, f'"folder":"{folder}'.encode())
+    damage(rig, first, b"as it was written", b"as it was wrotten")
+    rig.kestrel("backup", backup)
+    saved = backup.read_bytes()
+    assert b"wrotten" not in saved
+
+    for host in (second, third):
+        damage_folder(rig, host, keys.batch("cards", "monday"), folder)
+    assert rig.kestrel("backup", backup, check=False).returncode == UNAVAILABLE
+    assert backup.read_bytes() == saved and not list(tmp_path.glob(".draft-*"))

@@ -155,3 +155,43 @@ def test_three_copies_outlive_any_two_hosts_and_are_made_up_again(start_rig):
     assert_reads_whole(rig, "second", points)
     rig.until(lambda: "every one is on three hosts" in rig.kestrel("status").stdout)
     assert min(map(len, racks_on_disks(rig.config, "files/*/*.parquet").values())) == 3
+
+
+def restart(rig, node: str) -> None:
+    rig.kill(node)
+    rig.cluster.up(node)
+
+
+def test_one_rack_never_passes_for_two_while_its_name_is_rolled_out(start_rig):
+    rig = start_rig(3, repair_after_seconds=3600)
+    for step, racks in enumerate(["aab", "xxb"]):
+        name_racks(rig.config, racks)
+        restart(rig, "node0")
+        assert "".join(member.rack for member in membership.members(rig.etcd).values()) == racks
+        batch = rig.client.ingest("cards", rig.points(12_000, 12_000 * step))
+        assert is_spread(rig.cluster.config, f"files/{batch.folder}/*.parquet")
+    rig.config.save()
+    restart(rig, "node1")
+    rig.kill("node2")
+    with pytest.raises(errors.UnavailableError, match="needs two hosts in two racks"):
+        rig.client.ingest("cards", rig.points(10, 24_000))
+
+
+def test_a_job_and_an_ingest_meet_the_rule_that_holds_when_they_end(start_rig):
+    rig = start_rig(3, maintenance_seconds=3600)
+    rig.client.ingest("cards", rig.points(1000))
+    hold = rig.arm("task.plan.start", "always hold")
+    rig.kestrel("run", "cards", "--job=night", "--k=3", "--detach")
+    rig.until(lambda: any(rig.cluster.dir.glob("node*/files/job-*/*")))
+    coordinator = rig.etcd.get(COORDINATOR).value["node"]
+    rig.arm("ingest.before_record")
+    ingest = rig.cluster.popen("ingest", "other", rig.parquet(10))
+    record = rig.caught("ingest.before_record")
+    others = rig.config.nodes.keys() - {coordinator}
+    replace(rig.config, settings=replace(rig.config.settings, copies=3)).save()
+    restart(rig, min(others, key=lambda node: any(rig.path(node).glob("batch-other-*/*.parquet"))))
+    hold.unlink()
+    record.unlink()
+    assert ingest.communicate() and ingest.returncode == 0
+    folder = rig.client.run("cards", "night", k=3).record.folder
+    assert {len(nodes) for each in (folder, "batch-other") for nodes in rig.listed(each).values()} == {3}

@@ -195,3 +195,31 @@ def test_the_model_finds_a_write_off_that_reaches_the_catalog_before_the_disk():
 
 def test_the_model_finds_a_note_that_was_set_back_and_believed():
     assert has_split_in_some_order(disk_first=True, trusts_disk=True)
+
+
+def has_split_while_growing(hosts: str, is_size_told: bool) -> bool:
+    """`d` and `e` restore. They count by any earlier size of the cluster, and have told the catalog that or less."""
+    pair = {"d": "", "e": ""}
+    for others in subsets(hosts[5:]):
+        joined = {*pair, *others}
+        is_heard = [host not in joined for host in hosts]
+        for told, noted in itertools.combinations_with_replacement(range(5, len(hosts) + 1), 2):
+            sizes = dict.fromkeys(pair, told if is_size_told else len(hosts))
+            # Hosts that only the restored side knows of have joined it too.
+            begins = exclusion.may_begin_by_own_counts(
+                pair, {*joined, *"xyz"}, dict.fromkeys(pair, hosts[:noted])
+            )
+            if begins and exclusion.may_go_on_at_every_size(pair, pair, is_heard, sizes):
+                return True
+    return False
+
+
+@pytest.mark.parametrize("count", range(6, 12))
+def test_hosts_that_were_cut_off_while_the_cluster_grew_begin_no_second_catalog(count):
+    assert not has_split_while_growing("abcdefghijk"[:count], is_size_told=True)
+    assert has_split_while_growing("abcdefghijk"[:count], is_size_told=False)
+
+
+def test_a_control_host_that_was_lost_while_the_cluster_was_small_holds_nothing_up():
+    is_heard, sizes = [True, True, False, False, False, *[True] * 20], {"c": 25, "d": 25, "e": 5}
+    assert exclusion.may_go_on_at_every_size({"c": "e", "d": "e"}, "cde", is_heard, sizes)

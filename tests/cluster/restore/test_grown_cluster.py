@@ -1,0 +1,78 @@
+"""A host is added, and the others and the clients go on with the cluster file that they had."""
+
+import copy
+from dataclasses import replace
+
+import pytest
+from kestrel.cluster.config import HOST_PORTS, NODE_PORTS
+from kestrel.cluster.host.layout import reserve_ports
+
+from tests.cluster.etcd.test_etcd_members import crash, start_hosts
+from tests.cluster.restore.test_replaced_catalog import (
+    NEW,
+    OLD,
+    TOO_FEW,
+    ingest,
+    paused,
+    take_away,
+    try_ingest,
+    wait_for_nodes_on,
+    wait_until_none_is_written_off,
+)
+
+
+@pytest.fixture
+def clusters(start_cluster):
+    """The same cluster by its file of five hosts, and by the one that has `host5` too."""
+    old = start_cluster(5, lease_seconds=4)
+    old.kestrel("backup", old.dir / "before")
+    new, config = copy.copy(old), old.config
+    new.file = old.dir / "grown.toml"
+    new.env = old.env | {"KESTREL_CLUSTER": str(new.file)}
+    port = reserve_ports(HOST_PORTS + NODE_PORTS, old.dir)
+    config.hosts["host5"] = replace(config.hosts["host4"], name="host5", port=port, dir=old.dir / "host5")
+    place = {"host": "host5", "port": port + HOST_PORTS, "dir": old.dir / "node5"}
+    config.nodes["node5"] = replace(config.nodes["node4"], name="node5", **place)
+    replace(config, path=new.file).save()
+    start_hosts(new, "host5")
+    try:
+        wait_for_nodes_on(new, [*OLD, *NEW, "host5"])
+        yield old, new
+    finally:
+        crash(new, "host5")
+
+
+def test_the_old_file_hides_the_added_host_neither_from_status_nor_from_a_restore(clusters):
+    old, new = clusters
+    ingest(old, "first", 0)
+    old.wait_for(lambda status: status["nodes"][-1]["scrub_age_seconds"] is not None)
+    crash(new, "host5")
+    assert [node["name"] for node in old.status()["nodes"]] == list(new.config.nodes)
+
+    old.kestrel("restore", old.dir / "before", "--overwrite")
+    wait_for_nodes_on(old, [*OLD, *NEW])
+    refused = old.kestrel("run", "d", "--job=night", check=False)
+    assert refused.returncode == 7 and "not every node of host5 has been up" in refused.stderr
+    start_hosts(new, "host5")
+    wait_for_nodes_on(old, [*OLD, *NEW, "host5"])
+    old.kestrel("orphans", "adopt", "--all")
+    old.kestrel("run", "d", "--job=night")
+
+
+def test_hosts_with_the_old_file_begin_no_catalog_beside_one_that_can_go_on(clusters, tmp_path):
+    """Four hosts of six let the old catalog go on. The other two would be enough for a restore in a cluster of five."""
+    old, new = clusters
+    wait_until_none_is_written_off(old)
+    with paused(old, NEW):
+        ingest(new, "without-them", 0)
+    wait_for_nodes_on(new, [*OLD, *NEW, "host5"])
+    wait_until_none_is_written_off(old)
+    crash(new, *OLD)
+    take_away(new, "host5")
+    old.kestrel("restore", old.dir / "before", "--name", NEW[0], "--without", *OLD)
+    wait_for_nodes_on(old, NEW)
+    assert try_ingest(old, tmp_path, TOO_FEW).returncode == 7
+
+    start_hosts(new, "host5")
+    old.wait_for(lambda status: not status["may_be_replaced"])
+    ingest(old, "restored", 100)
