@@ -15,6 +15,7 @@ from typing import TYPE_CHECKING
 from kestrel import _native
 from kestrel.cluster import membership
 from kestrel.cluster.catalog import catalog, keys, records, suspension
+from kestrel.cluster.catalog.copies import meet_the_rule
 from kestrel.cluster.catalog.manifest import DurableFile, Result, Snapshot, sign_conflict
 from kestrel.cluster.catalog.records import Job
 from kestrel.cluster.context import Context
@@ -329,8 +330,8 @@ class Execution:
     def _commit(self, job: Job, snapshot: Snapshot, driver: Driver, left_out: list[dict]) -> None:
         """The one step that makes a result exist. The schedule has confirmed each file on enough live hosts and racks.
 
-        If a holder has left or restarted since, etcd refuses, and if one has lost a file, it is not asked. The job
-        is then still running, so the coordinator takes it up again, and makes the missing copies.
+        If a holder has left or restarted since, or the rule has changed, etcd refuses. If one has lost a file, it is
+        not asked. The job is then still running, so the coordinator takes it up again, and makes the missing copies.
         """
         wait_at_the_gate(self._context)
         owner = replacement.original(self._etcd, job) if job.replaces else job
@@ -346,6 +347,8 @@ class Execution:
             DurableFile(f["path"].split("/")[-1], f["bytes"], f["checksum"], f["rows"], tuple(f["nodes"]))
             for f in driver.ending["files"]
         ]
+        if not (rule_stays := meet_the_rule(self._etcd, files)):
+            return log.info("job %s: its files do not meet the cluster's rule as it is now", job.id)
         report = with_id_type(driver.report(first_turn=job.resumed_after), snapshot.id_type)
         report |= {"job": owner.id, "coordinator": self._context.node.name} | describe_input(
             snapshot, left_out
@@ -360,7 +363,7 @@ class Execution:
         _native.failpoint("commit.before")
         # A catalog that begins after this finds the label, and so refuses the job's id.
         wait_at_the_gate(self._context)
-        conditions = self._guards(job) + catalog.is_open(job.folder) + holders_stay
+        conditions = self._guards(job) + catalog.is_open(job.folder) + holders_stay + rule_stays
         is_whole = not have_vanished(self._context, self._detector.store, job.folder, files, driver.member)
         _native.failpoint("commit.after_last_look")
         conditions += [owner.is_unchanged] if job.replaces else []
