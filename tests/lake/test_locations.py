@@ -150,6 +150,16 @@ def test_a_csv_is_not_read_under_two_names(tmp_path):
         kestrel.knn([first, second])
 
 
+def test_a_result_is_mended_beside_an_empty_marker(tmp_path, s3):
+    write(tmp_path / "a.parquet", 0)
+    job = ["knn", str(tmp_path / "a.parquet"), "s3://lake/out"]
+    assert cli.main(job) == 0
+    store.put("s3://lake/out/_SUCCESS", b"")
+    store.delete(f"s3://lake/out/{min(manifest.read_report(job[2])['files'])}")
+    assert cli.main(job) == cli.main(["verify", *job[1:]]) == 0
+    assert store.head("s3://lake/out/_SUCCESS")
+
+
 def test_another_job_leaves_a_result_whose_files_were_written_again(tmp_path, s3):
     write(tmp_path / "a.parquet", 0)
     out = "s3://lake/out"

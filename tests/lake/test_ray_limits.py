@@ -20,6 +20,7 @@ from tests.ports import free_port
 
 from .faults import require_nothing_held
 from .sandbox import Sandbox, can_isolate, descendants, finish, send, wait_for
+from .test_ray_resume import keepers
 
 ON_RAY = ("--ray", "auto", "--workers", 1, "--regions", 4, "--scores", "--quiet")
 
@@ -151,14 +152,45 @@ def test_a_strangers_folder_is_not_taken_for_scratch(sandbox, job, tmp_path, is_
     assert os.listdir(home) == ["notes"] and mode == 0o700
 
 
-#: The command, with less patience for a silent head.
+#: The command, with less patience for a silent head or keeper.
 IMPATIENT = """import sys
 from kestrel import cli
-from kestrel.ray import head
+from kestrel.ray import head, keeper
 
-head._SILENCE_SECONDS_MAX = 10
+head._SILENCE_SECONDS_MAX, keeper._FIRST_CALL_SECONDS = 10, 30
 sys.exit(cli.main(sys.argv[1:]))
 """
+
+
+def kill_the_head(sandbox):
+    servers = [
+        pid for pid in sandbox.head.processes() if Path(f"/proc/{pid}/comm").read_text() == "gcs_server\n"
+    ]
+    send(servers, signal.SIGKILL)
+
+
+def test_a_head_that_is_lost_while_the_job_waits_for_workers_ends_it(job, tmp_path):
+    with Sandbox(tmp_path / "doomed", nodes=1) as sandbox:
+        job = [2 if word == 1 else word for word in job]
+        driver = sandbox.popen(*job, "--wait", "30s", program=[sys.executable, "-c", IMPATIENT])
+        wait_for("the worker", sandbox.workers)
+        time.sleep(8)  # Until the driver will ask Ray for its free room before it misses the head.
+        kill_the_head(sandbox)
+        done = finish(driver, check=False)
+    assert done.returncode == errors.UnavailableError.exit_code, done.stderr
+
+
+def test_a_paused_keeper_is_given_up(sandbox, job, tmp_path):
+    sandbox.hold("task.route.start")
+    driver = sandbox.popen(*job, "--wait", "30s", program=[sys.executable, "-c", IMPATIENT])
+    sandbox.wait_until_held("task.route.start")
+    send(paused := keepers(sandbox), signal.SIGSTOP)
+    sandbox.release()
+    try:
+        require_one_line(finish(driver, check=False), errors.UnavailableError.exit_code, "does not answer")
+    finally:
+        send(paused, signal.SIGKILL)
+    assert not (tmp_path / "out").exists()
 
 
 def test_a_lost_head_ends_the_job_and_leaves_nothing(job, tmp_path):
@@ -166,14 +198,7 @@ def test_a_lost_head_ends_the_job_and_leaves_nothing(job, tmp_path):
         sandbox.hold_all("upload.before")
         driver = sandbox.popen(*job, program=[sys.executable, "-c", IMPATIENT])
         wait_for("the worker", lambda: list(tmp_path.glob("out/_run-*-worker*")))
-        send(
-            [
-                pid
-                for pid in sandbox.head.processes()
-                if Path(f"/proc/{pid}/comm").read_text() == "gcs_server\n"
-            ],
-            signal.SIGKILL,
-        )
+        kill_the_head(sandbox)
         done = finish(driver, check=False)
     assert done.returncode == errors.UnavailableError.exit_code and "Ray's head" in done.stderr, done.stderr
     assert not (tmp_path / "out").exists()

@@ -13,7 +13,9 @@ import signal
 import socket
 import threading
 import time
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
+from concurrent.futures import Future, wait
+from typing import TypeVar
 
 import ray
 from ray._private import services
@@ -26,6 +28,8 @@ _ANSWER_SECONDS = 3.0
 _PAUSE_SECONDS = 1.0
 #: How an HTTP/2 client opens, and the type of the frame with which a server answers.
 _GREETING, _SETTINGS = b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n\0\0\0\4\0\0\0\0\0", b"\4"
+
+Answer = TypeVar("Answer")
 
 
 class Head:
@@ -47,6 +51,21 @@ class Head:
                 f"Ray's head at {self._address} has not answered for {self._silent_seconds:.0f} s; "
                 "run the job again when it is back"
             )
+
+    def ask(self, call: Callable[[], Answer]) -> Answer:
+        """The answer of a call to Ray. Without a head that never returns, so it is made on a thread that can be left behind."""
+
+        def run() -> None:
+            try:
+                answer.set_result(call())
+            except BaseException as error:  # noqa: BLE001 - The caller's thread raises it.
+                answer.set_exception(error)
+
+        answer: Future[Answer] = Future()
+        threading.Thread(target=run, name="ask", daemon=True).start()
+        while not wait([answer], _PAUSE_SECONDS).done:
+            self.require()
+        return answer.result()
 
     def close(self) -> None:
         """Stops asking."""

@@ -108,7 +108,7 @@ def run_job(
                 shape = Shape(*keeper.estate.notes["shape"])
                 observe({"note": f"resuming the job on its {shape}"})
             else:
-                shape = resources.shape(sum(each.rows for each in source.inputs))
+                shape = head.ask(lambda: resources.shape(sum(each.rows for each in source.inputs)))
                 observe({"note": f"asking Ray for {shape}"})
                 keeper.remember(shape=tuple(shape))
             started = time.monotonic() - keeper.estate.seconds

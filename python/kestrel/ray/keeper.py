@@ -27,7 +27,7 @@ _HEAD_CHECK_SECONDS = 1.0
 _NEWS_SECONDS = 5.0
 #: A keeper answers its open calls before it ends, since Ray prints a warning in the driver for each that fails.
 _LAST_REPLIES_SECONDS = 1.0
-#: A new keeper waits at least this long for the driver that made it.
+#: A new keeper waits at least this long for the driver that made it, and a driver for its keeper.
 _FIRST_CALL_SECONDS = 60.0
 
 
@@ -129,23 +129,26 @@ class Keeper:
         """Takes over a keeper that waits under both keys, or else makes one. `seconds` is this driver's age."""
         self._head, self._output_key, self._id = head, output_key, secrets.token_hex(8)
         self.estate = Estate({}, {}, set(), seconds)
-        for self.actor in _keepers(f"{output_key}-{job_key}-"):
+        self._wait_seconds, self._is_given_up = wait_seconds, False
+        for self.actor in head.ask(lambda: list(_keepers(f"{output_key}-{job_key}-"))):
             if self._take(seconds):
                 return
         # Under a soft affinity, Ray puts an actor that asks for no resources on a random node.
         here = NodeAffinitySchedulingStrategy(ray.get_runtime_context().get_node_id(), soft=False)
-        self.actor = (
-            ray.remote(JobKeeper)
-            .options(
-                name=f"{output_key}-{job_key}-{self._id}",
-                namespace=_NAMESPACE,
-                lifetime="detached",
-                num_cpus=0,
-                max_task_retries=-1,
-                scheduling_strategy=here,
-                enable_task_events=False,
+        self.actor = head.ask(
+            lambda: (
+                ray.remote(JobKeeper)
+                .options(
+                    name=f"{output_key}-{job_key}-{self._id}",
+                    namespace=_NAMESPACE,
+                    lifetime="detached",
+                    num_cpus=0,
+                    max_task_retries=-1,
+                    scheduling_strategy=here,
+                    enable_task_events=False,
+                )
+                .remote(self._id, wait_seconds)
             )
-            .remote(self._id, wait_seconds)
         )
         self._take(seconds)
 
@@ -170,8 +173,11 @@ class Keeper:
 
     def close(self) -> None:
         """Ends the keeper, and any others that wait to write the same output."""
-        if not self._head.is_lost:
-            for actor in _keepers(self._output_key):
+        with contextlib.suppress(UnavailableError):
+            self._head.require()
+            if self._is_given_up:
+                self._head.ask(lambda: ray.kill(self.actor))
+            for actor in self._head.ask(lambda: list(_keepers(self._output_key))):
                 ray.wait([actor.end.remote(self._id)], timeout=_HEAD_CHECK_SECONDS)
 
     def _take(self, seconds: float) -> bool:
@@ -182,8 +188,15 @@ class Keeper:
 
     def _await(self, call: Any) -> Any:
         """None if the keeper has died, or if its node takes no new actor. Ray's calls never return without its head."""
+        waited = 0.0  # Counted by turns, since a pause of this process is no silence of the keeper's.
         while not ray.wait([call], timeout=_HEAD_CHECK_SECONDS)[0]:
             self._head.require()
+            waited += _HEAD_CHECK_SECONDS
+            if self._is_given_up or waited > max(self._wait_seconds, _FIRST_CALL_SECONDS):
+                self._is_given_up = True
+                raise UnavailableError(
+                    "the actor that keeps this job's workers does not answer; run the job again"
+                )
         try:
             return ray.get(call)
         except (RayActorError, ActorUnschedulableError):

@@ -174,8 +174,8 @@ class Pool:
                 asked_at = now
                 if is_needless():
                     return
-                if now > patient_until and self._lacks_room():
-                    end_all_that_wait()
+                if now > patient_until and self._head.ask(self._lacks_room):
+                    self._head.ask(end_all_that_wait)
             time.sleep(0.02)
 
     def dismiss(self, names: Iterable[str]) -> None:
@@ -200,7 +200,7 @@ class Pool:
         return room < shape.workers - len(self._members)
 
     def _shortage(self, seconds: float) -> str:
-        whole = ray.cluster_resources()
+        whole = self._head.ask(ray.cluster_resources)
         return (
             f"too few CPUs or too little memory: after {seconds:.0f} s Ray has started {len(self._members)} of "
             f"{self._shape}, and has {whole.get('CPU', 0):.0f} CPUs and "

@@ -169,7 +169,9 @@ def _belongings(report: dict) -> set[str]:
 
 
 def _refuse_foreign_files(url: str) -> None:
-    names = (name for name in _listing(url) if not name.lstrip(".").startswith(REPORT_NAME))
+    """The empty markers that pipelines and consoles leave, such as `_SUCCESS` or the folder's own, are no files."""
+    found = (name for name, file in _listing(url).items() if file.size or name not in ("", "_SUCCESS"))
+    names = (name for name in found if not name.lstrip(".").startswith(REPORT_NAME))
     if store.head(url) or not all(map(_RUN_FILE.fullmatch, names)):
         raise _exists(url)
 
