@@ -18,6 +18,9 @@ PRICE = pa.array([Decimal("19.99"), None], MONEY)
         (pa.array([Decimal("0.25")], MONEY), pa.array([0.25], pa.float32())),
         (pa.array([Decimal("1e-7"), Decimal("1e20")], pa.decimal128(30, 8)), pa.array([1e-7, 1e20])),
         (pa.array([Decimal(-20)], MONEY), pa.array([-20])),
+        (pa.array([0.25], pa.float16()), pa.array([0.25], pa.float32())),
+        (PRICE.cast(pa.decimal32(7, 2)), PRICE.cast(pa.decimal128(38, 18))),
+        (PRICE.cast(pa.decimal64(12, 2)), pa.array([19.99, None])),
         (pa.array([2**60]), pa.array([2.0**60])),
         (pa.nulls(2, pa.float64()), pa.nulls(2, pa.string())),
         (pa.nulls(2), pa.nulls(2, pa.uuid())),
@@ -36,6 +39,8 @@ def test_equal_values_are_cast_either_way(one, other):
     [
         (PRICE, pa.float32()),
         (PRICE, pa.int64()),
+        (PRICE, pa.decimal32(3, 2)),
+        (pa.array([0.1]), pa.float16()),
         (PRICE, pa.decimal128(3, 2)),
         (pa.array([19.99], pa.float32()), MONEY),
         (pa.array([19.991]), MONEY),

@@ -13,7 +13,7 @@ from kestrel.cluster.jobs.window import Window
 from kestrel.cluster.restore import gate
 from kestrel.cluster.storage import ingest
 from kestrel.cluster.storage.drop import drop
-from kestrel.cluster.storage.feed import EMPTY_FEED, ingest_feed
+from kestrel.cluster.storage.feed import EMPTY_FEED, Feed, ingest_feed
 from kestrel.cluster.storage.results import JobResult
 from kestrel.core.options import JobOptions
 from kestrel.errors import InputError, JobFailedError
@@ -71,21 +71,31 @@ class Client:
         keep=(),
         reject_to: str | os.PathLike | None = None,
         max_rejects: int = REJECTS_DEFAULT,
+        by_position: bool = False,
     ) -> Batch | None:
         """Adds points, given as to `kestrel.knn`, and returns once they are stored on two hosts.
 
         A batch is known by its contents, so the same points are never added twice. Ids must be
         distinct across the whole dataset: give `ids` with every matrix but the first. All batches of a
-        dataset have one `metric`, which its jobs use, and `keep` the same columns.
+        dataset have one `metric`, which its jobs use, and one kind of id, and `keep` the same columns.
+        `by_position` confirms that the dataset's batches without names have this one's features, in its order.
 
         With `reject_to`, up to `max_rejects` bad rows of Parquet files are listed in that file and left out, with a warning.
-        Files that hold no rows add no batch: this then warns, and returns None.
+        Files that hold no rows add no batch: this then warns, and returns None, or raises `ConflictError` if `batch` exists.
         """
         options = {"id_column": id_column, "vector_column": vector_column, "round_float64": round_float64}
 
         def add(given, stamp: str = "") -> ingest.Acknowledgement:
             with inputs.opened(given, ids, metric=metric, keep=keep, **options) as source:
-                return ingest.ingest(self._config, self._etcd, dataset, source, batch, feed_stamp=stamp)
+                return ingest.ingest(
+                    self._config,
+                    self._etcd,
+                    dataset,
+                    source,
+                    batch,
+                    feed_stamp=stamp,
+                    by_position=by_position,
+                )
 
         paths = points if isinstance(points, list | tuple) else [points]
         if not paths or not all(isinstance(path, str | os.PathLike) for path in paths):
@@ -98,7 +108,8 @@ class Client:
             [keep] if isinstance(keep, str) else keep,
         )
         rejects = Rejects(reject_to, max_rejects, warnings.warn) if reject_to else None
-        if not (answer := ingest_feed(add, paths, reading, names, rejects)):
+        feed = Feed(dataset, batch, paths, reading, names, rejects)
+        if not (answer := ingest_feed(self._config, self._etcd, feed, add)):
             warnings.warn(EMPTY_FEED, stacklevel=2)
         return answer and answer.batch
 

@@ -54,7 +54,9 @@ def register(commands) -> None:
     choices = ["list", "adopt", "discard", "copy", "write-off"]
     parser.add_argument("action", nargs="?", choices=choices, default="list")
     parser.add_argument("folders", nargs="*", metavar="FOLDER")
-    parser.add_argument("--all", action="store_true", help="every orphan; for adopt, every one with a label")
+    parser.add_argument(
+        "--all", action="store_true", help="every orphan; for adopt, every one that is known to be wanted"
+    )
     parser.add_argument(
         "--as-dropped",
         action="store_true",
@@ -217,7 +219,6 @@ def _orphans(arguments: argparse.Namespace) -> None:
         with gate.around(config, etcd):
             _discard(config, etcd, chosen, arguments.last_copy)
     else:
-        chosen = [orphan for orphan in chosen if orphan.owner or names]
         _adopt(config, etcd, chosen, as_dropped=arguments.as_dropped, is_named=bool(names))
 
 
@@ -251,11 +252,15 @@ def _discard(config, etcd, chosen: list, even_last: bool) -> None:
 
 def _adopt(config, etcd, chosen: list, *, as_dropped: bool, is_named: bool) -> None:
     """One that cannot be adopted does not hold up the others."""
-    from kestrel.cluster.restore import orphans
+    from kestrel.cluster.restore import adoption_order, orphans
 
-    failures = []
-    for orphan in chosen:
+    failures, by_folder = [], {orphan.folder: orphan for orphan in chosen}
+    for folder, doubt in dict.fromkeys(by_folder).items() if is_named else adoption_order.steps(etcd):
+        if doubt:
+            print(f"Left {folder}: {doubt}. Name it to adopt it, or discard it with --last-copy.")
+            continue
         try:
+            orphan = by_folder.get(folder) or orphans.describe(etcd, folder)
             print(orphans.adopt(config, etcd, orphan, as_dropped=as_dropped, is_named=is_named))
         except KestrelError as error:
             failures.append(error)

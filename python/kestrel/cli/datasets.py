@@ -33,7 +33,12 @@ def register(commands) -> None:
     add(
         "--if-changed",
         action="store_true",
-        help="read nothing if the batch was made from these files, and none has changed",
+        help="skip the files if the batch was made from them with these options, none has changed, and its copies are good",
+    )
+    add(
+        "--by-position",
+        action="store_true",
+        help="confirm that the dataset's batches without names have these features, in this order",
     )
     add("--reject-to", metavar="FILE", help="leave bad rows out, and list them here as CSV, or in a .parquet")
     add("--max-rejects", type=int, metavar="N", help="refuse the input if more rows are bad (default: 100)")
@@ -93,7 +98,16 @@ def _ingest(arguments) -> None:
             source = shared.open_input(arguments, paths, arguments.keep, arguments.first_id)
             try:
                 show = lambda rows: _status(f"stored {rows:,} of {source.points.rows:,} points")
-                return ingest(config, etcd, arguments.dataset, source, arguments.batch, show, stamp)
+                return ingest(
+                    config,
+                    etcd,
+                    arguments.dataset,
+                    source,
+                    arguments.batch,
+                    show,
+                    stamp,
+                    arguments.by_position,
+                )
             finally:
                 _status("")
 
@@ -102,12 +116,17 @@ def _ingest(arguments) -> None:
 
     most = REJECTS_DEFAULT if arguments.max_rejects is None else arguments.max_rejects
     rejects = Rejects(arguments.reject_to, most, warn) if arguments.reject_to else None
-    known = arguments.if_changed and feed.unchanged_batch(
-        etcd, arguments.dataset, arguments.batch, arguments.paths, reading, arguments.keep
+    files = feed.Feed(
+        arguments.dataset,
+        arguments.batch,
+        arguments.paths,
+        reading,
+        arguments.keep,
+        rejects,
+        arguments.first_id,
     )
-    answer = (
-        (known, False) if known else feed.ingest_feed(add, arguments.paths, reading, arguments.keep, rejects)
-    )
+    known = arguments.if_changed and feed.unchanged_batch(config, etcd, files)
+    answer = known or feed.ingest_feed(config, etcd, files, add)
     if not answer:
         warn(feed.EMPTY_FEED)
         if arguments.json:

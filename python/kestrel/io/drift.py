@@ -138,6 +138,8 @@ def _cast(column: Column, kind: pa.DataType) -> Column:
         steps = [pa.string(), pa.float64()]
     elif pa.types.is_floating(source) and pa.types.is_decimal(kind):
         steps = [pa.float64(), pa.string()]
+    elif pa.types.is_decimal(source) and pa.types.is_decimal(kind) and source.bit_width != kind.bit_width:
+        steps = [pa.decimal256(76, source.scale), pa.decimal256(kind.precision, kind.scale)]
     elif pa.types.is_integer(source) and pa.types.is_decimal(kind):
         steps = [pa.string()]
     elif pa.types.is_integer(source) and pa.types.is_floating(kind):
@@ -152,5 +154,6 @@ def _are_same(first: Column, second: Column) -> bool:
         return _are_same(pc.list_flatten(first), pc.list_flatten(second))
     if not pa.types.is_floating(first.type):
         return first.equals(second)
+    first, second = first.cast(pa.float64()), second.cast(pa.float64())  # Arrow cannot compare float16.
     differs = pc.and_not(pc.not_equal(first, second), pc.and_(pc.is_nan(first), pc.is_nan(second)))
     return not pc.any(differs).as_py()

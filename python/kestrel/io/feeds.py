@@ -1,16 +1,19 @@
 """What a nightly ingest asks of a feed before it reads it: whether it is empty, and whether it has changed."""
 
+import contextlib
 import hashlib
 import json
 import os
 from collections.abc import Callable, Iterator, Sequence
 from typing import NamedTuple
 
+from kestrel.core.files import sync
 from kestrel.errors import InputError, NotFoundError
 from kestrel.io.lake import listing, store
 
 #: How many bad rows a feed may have, unless the user says.
 REJECTS_DEFAULT = 100
+_IN_MEMORY = {b"tmpfs", b"devtmpfs", b"ramfs", b"rootfs", b"hugetlbfs"}
 _MARKERS = {"_SUCCESS", "._SUCCESS.crc"}
 
 
@@ -48,17 +51,35 @@ def _is_empty(path: str) -> bool:
 
 
 def stamp(paths: Sequence[str | os.PathLike[str]], options: Sequence[object]) -> str:
-    """A hash of `options`, and of the name, size and time of each file that is not empty. A URL or a glob has none."""
+    """A hash of `options`, and of the name, size and time of each file that is not empty, path by path.
+
+    It is empty where those would not show a change: for a URL, a glob, and a file system in memory.
+    """
     try:
-        files = sorted(file for path in paths for file in _files(os.path.abspath(path)))
+        in_memory = _devices_in_memory()
+        files = [sorted(_files(os.path.abspath(path), in_memory)) for path in paths]
     except OSError:
         return ""
-    return hashlib.blake2b(json.dumps([options, files]).encode(), digest_size=16).hexdigest()
+    return hashlib.blake2b(json.dumps([options, files], default=str).encode(), digest_size=16).hexdigest()
 
 
-def _files(path: str) -> Iterator[tuple[str, int, int, int]]:
+def _files(path: str, in_memory: set[int]) -> Iterator[tuple[str, int, int, int]]:
     if os.path.isdir(path):
         for name in os.listdir(path):
-            yield from _files(os.path.join(path, name))
+            yield from _files(os.path.join(path, name), in_memory)
     elif (status := os.stat(path)).st_size:
+        if status.st_dev in in_memory:
+            raise OSError(f"a write through a map would not change the time of {path}")
+        # A write through a map moves the time only if its page is clean. A file that cannot be opened is not read.
+        with contextlib.suppress(OSError):
+            sync(path)
         yield path, status.st_ino, status.st_size, status.st_ctime_ns
+
+
+def _devices_in_memory() -> set[int]:
+    devices = set()
+    with contextlib.suppress(FileNotFoundError), open("/proc/self/mountinfo", "rb") as mounts:
+        for fields in map(bytes.split, mounts):
+            if fields[fields.index(b"-") + 1] in _IN_MEMORY:
+                devices.add(os.makedev(*map(int, fields[2].split(b":"))))
+    return devices

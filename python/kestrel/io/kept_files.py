@@ -64,24 +64,15 @@ def keyed_digest(points: "Input", kept: KeptFiles) -> str:
     return f"{sum(in_parallel(lambda run: points.digest_under(*run), runs(), 4)) % 2**128:032x}"
 
 
-def unnumbered_digest(points: "Input") -> str:
-    """A digest of the vectors alone, whatever their order."""
-    return _digest_under_multiples(points, 0)
-
-
 def numbered_digest(points: "Input", first_id: int = 0) -> str:
     """The digest that they would have if their ids were their rows' numbers, from `first_id` on."""
-    return _digest_under_multiples(points, 1, first_id)
-
-
-def _digest_under_multiples(points: "Input", factor: int, first_id: int = 0) -> str:
     import numpy as np
 
     from kestrel.core.parallel import in_parallel
 
     def of_run(start: int) -> int:
         return points.digest_under(
-            start, first_id + factor * np.arange(start, min(start + step, points.rows), dtype=np.uint64)
+            start, first_id + np.arange(start, min(start + step, points.rows), dtype=np.uint64)
         )
 
     step = points.shard_rows // 4

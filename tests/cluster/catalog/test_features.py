@@ -7,7 +7,7 @@ import numpy as np
 import pandas as pd
 import pyarrow as pa
 import pytest
-from kestrel.cluster.catalog import datasets, keys
+from kestrel.cluster.catalog import admission, keys
 from kestrel.errors import ConflictError, InputError
 
 NAMES, OTHER_ORDER = ("amount", "hour", "age"), ("age", "amount", "hour")
@@ -30,7 +30,7 @@ def features(rig, dataset: str) -> list[tuple]:
 
 def ingest_without_names(rig, dataset: str, points, **options):
     """Leaves the record that a release without names would."""
-    batch = rig.client.ingest(dataset, points, **options)
+    batch = rig.client.ingest(dataset, points, by_position=True, **options)
     record = rig.etcd.get(keys.batch(dataset, batch.name))
     rig.etcd.put(record.key, {name: value for name, value in record.value.items() if name != "features"})
     return batch
@@ -63,17 +63,17 @@ def test_an_export_is_verified_against_files_in_any_order(rig, tmp_path):
 
 @pytest.mark.parametrize("dataset", ["new", "unnamed"])
 def test_of_two_batches_that_race_to_give_the_names_the_later_is_reordered(rig, monkeypatch, dataset):
-    record = datasets.Vacancy.record
+    record = admission.Vacancy.record
 
     def let_the_rival_land_first(*arguments):
         monkeypatch.undo()
-        rig.client.ingest(dataset, night(1))
+        rig.client.ingest(dataset, night(1), by_position=True)
         return record(*arguments)
 
     if dataset == "unnamed":
         ingest_without_names(rig, dataset, night(2))
-    monkeypatch.setattr(datasets.Vacancy, "record", let_the_rival_land_first)
-    rig.client.ingest(dataset, night(0, OTHER_ORDER))
+    monkeypatch.setattr(admission.Vacancy, "record", let_the_rival_land_first)
+    rig.client.ingest(dataset, night(0, OTHER_ORDER), by_position=True)
     assert_holds(rig, dataset, 2 + (dataset == "unnamed"))
 
 
@@ -81,9 +81,11 @@ def test_a_dataset_without_names_learns_them_and_still_knows_its_repeats(rig):
     right = ingest_without_names(rig, "old", night(0))
     ingest_without_names(rig, "old", night(1, OTHER_ORDER), batch="mixed")
     assert rig.client.ingest("old", night(0)).folder == right.folder
-    rig.client.ingest("old", night(2, OTHER_ORDER), batch="mistaken")
+    with pytest.raises(InputError, match="--by-position"):
+        rig.client.ingest("old", night(2, OTHER_ORDER))
+    rig.client.ingest("old", night(2, OTHER_ORDER), batch="mistaken", by_position=True)
     rig.client.drop("old", "mistaken")
-    rig.client.ingest("old", night(2))
+    rig.client.ingest("old", night(2), by_position=True)
     assert features(rig, "old") == [(), (), NAMES]
     assert rig.client.ingest("old", night(0, OTHER_ORDER)).folder == right.folder
     with pytest.raises(ConflictError, match=r"already batch mixed .* in another order"):
@@ -106,11 +108,13 @@ def test_rows_whose_ids_were_overlooked_are_not_added_again(rig, tmp_path, first
             rig.client.ingest(command[1], frame[::-1])
 
 
-def test_a_dataset_whose_key_was_overlooked_goes_on_without_it(rig, tmp_path):
+def test_a_dataset_whose_key_was_overlooked_goes_on_without_it_only_if_asked(rig, tmp_path):
     table = pa.table({"ID": [f"p{row}" for row in range(200)], "vector": list(VALUES[:200])})
     first = ingest_without_names(rig, "keyless", table[:100].drop_columns("ID"))
-    assert rig.client.ingest("keyless", table[:100]).folder == first.folder
-    assert rig.client.ingest("keyless", table[100:]).kept == {}
+    with pytest.raises(InputError, match="--id-column none"):
+        rig.client.ingest("keyless", table[100:])
+    assert rig.client.ingest("keyless", table[:100], id_column=None).folder == first.folder
+    assert rig.client.ingest("keyless", table[100:], id_column=None).kept == {}
     assert rig.client.ingest("keyed", table).kept == {"key": "string"}
     paths = [tmp_path / f"{number}.parquet" for number in range(2)]
     for number, path in enumerate(paths):
@@ -135,10 +139,8 @@ def test_the_names_come_back_with_a_backup_and_with_an_orphan(rig):
     assert_holds(rig, "adopted", 2)
 
     rig.client.ingest("contested", night(1, OTHER_ORDER))
-    rig.until(
-        lambda: "cannot stand beside" in rig.kestrel("orphans", "adopt", folders[1], check=False).stderr
-    )
-    assert features(rig, "contested") == [OTHER_ORDER]
+    rig.kestrel("orphans", "adopt", folders[1])
+    assert_holds(rig, "contested", 2)
 
 
 def test_a_feed_whose_ids_were_overlooked_can_go_on_numbering_its_rows(rig, tmp_path):

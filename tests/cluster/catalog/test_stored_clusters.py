@@ -226,7 +226,7 @@ def check_the_orphan(stored):
 def check_new_batches_and_jobs(stored):
     for number, (dataset, options) in enumerate(OPTIONS.items(), 100):
         pq.write_table(table(dataset, number), path := stored.folder / f"inputs/{dataset}-new.parquet")
-        assert stored.json("ingest", dataset, path, "--batch=new", *options)["new"]
+        assert stored.json("ingest", dataset, path, "--batch=new", "--by-position", *options)["new"]
         digest = digest_of_run(stored, dataset, f"new-{dataset}", "--k=3")
         rows = stored.rows(dataset, *(batch["name"] for batch in stored.json("batches", dataset)))
         if dataset == "keyed":  # Its rows are numbered by batch, so one process would give them other ids.

@@ -8,7 +8,7 @@ import pytest
 from kestrel import errors
 from kestrel.cluster import membership
 from kestrel.cluster.catalog import format, keys, migration
-from kestrel.cluster.catalog.datasets import Vacancy
+from kestrel.cluster.catalog.admission import Vacancy
 from kestrel.cluster.catalog.manifest import Copies
 from kestrel.cluster.etcd import Delete, Put
 

@@ -1,14 +1,17 @@
 """Adoption after drops, deletions and repeated ingests: in any order, and never at the cost of a last copy."""
 
 import json
+from dataclasses import replace
 
 import pyarrow as pa
 import pytest
 from kestrel.cluster import membership
 from kestrel.cluster.catalog import datasets, keys
 from kestrel.cluster.etcd import Delete, Put
+from kestrel.cluster.restore import orphans
 from kestrel.cluster.storage.drop import drop
 from kestrel.core.parallel import in_parallel
+from kestrel.errors import UnavailableError
 
 
 class Story:
@@ -256,6 +259,12 @@ def test_files_are_not_taken_for_gone_while_a_node_is_down(story):
     rig = story.rig
     rig.kill("node5")
     reply = story.orphans("adopt", "away new", check=False)
+    # The operator's own file may be older than the node.
+    older = replace(
+        rig.config, nodes={name: node for name, node in rig.config.nodes.items() if name != "node5"}
+    )
+    with pytest.raises(UnavailableError, match="node5"):
+        orphans.adopt(older, rig.etcd, orphans.describe(rig.etcd, story.folders["away new"]))
     assert "node5" in reply.stderr and story.live("away") == {"b": story.folders["away old"]}
     rig.cluster.up()
     rig.until(lambda: not story.orphans("adopt", "away new", check=False).returncode)

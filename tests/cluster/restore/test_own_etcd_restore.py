@@ -169,3 +169,19 @@ def test_a_node_that_remembers_nothing_does_not_hide_a_restore_to_before_the_upg
     assert rig.etcd.get(keys.sealed(old))
     rig.cluster.up("node1")
     assert rig.etcd.get(keys.SET_BACK)
+
+
+def test_a_restore_that_undoes_only_a_cancellation_is_noticed(own, start_cluster, tmp_path):
+    rig = start(own, start_cluster, tmp_path, 2)
+    rig.client.ingest("cards", rig.points(100))
+    hold = rig.arm("task.route.start", "always hold")
+    rig.kestrel("run", "cards", "--job", "night", "--k", 2, "--detach")
+    own.save()
+    rig.kestrel("cancel", "night")
+    hold.unlink()
+    rig.until(lambda: all((node.dir / "last-removal").exists() for node in rig.config.nodes.values()))
+    rig.cluster.down()
+    own.restore()
+    rig.cluster.up()
+    rig.until(lambda: rig.client.jobs()[0]["state"] not in ("queued", "running"))
+    assert rig.client.jobs()[0]["state"] == "failed"

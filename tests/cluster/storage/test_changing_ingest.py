@@ -9,7 +9,7 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 from kestrel import cli, errors
-from kestrel.cluster.catalog import datasets, keys
+from kestrel.cluster.catalog import admission, datasets, keys
 from kestrel.cluster.etcd import Put
 from kestrel.cluster.storage.upload import Upload
 from kestrel.io import kept_files
@@ -145,7 +145,8 @@ def test_a_key_is_refused_twice_in_a_batch_and_fails_a_job_if_two_batches_have_i
 
 def as_an_earlier_release_recorded(rig, dataset: str) -> None:
     for entry in rig.etcd.list(keys.batch(dataset)):
-        value = {name: value for name, value in entry.value.items() if name not in ("key", "keyed_digest")}
+        newer = ("key", "keyed_digest", "has_own_ids", "first_row", "parts", "ordinal")
+        value = {name: value for name, value in entry.value.items() if name not in newer}
         rig.etcd.txn(then=[Put(entry.key, value)])
 
 
@@ -162,10 +163,18 @@ def test_batches_whose_records_do_not_name_their_key_are_checked_for_repeats(rig
     assert len(rig.client.run(keyless, keyless)) == 1200
 
 
-def test_a_column_may_repeat_in_a_batch_of_which_it_is_not_the_key(rig):
-    rig.client.ingest("mixed", cards(rig), id_column="card")
-    rig.client.ingest("mixed", rig.points(50, 7000).append_column("card", [["one"] * 50]), keep="card")
-    assert len(rig.client.run("mixed", "mixed")) == 650
+def test_a_batch_that_only_keeps_the_key_is_refused_or_if_it_is_there_already_checked(rig):
+    rig.client.ingest("mixed", cards(rig), batch="keyed", id_column="card")
+    rows = rig.points(2, 7000).append_column("card", [["card-00001", "other"]])
+    with pytest.raises(errors.InputError, match="has the key 'card', and this batch has integer ids"):
+        rig.client.ingest("mixed", rows, keep="card")
+    record = rig.etcd.get(keys.batch("mixed", "keyed"))
+    as_an_earlier_release_recorded(rig, "mixed")
+    rig.client.ingest("mixed", rows, keep="card")
+    rig.etcd.put(record.key, record.value)
+    with pytest.raises(errors.JobFailedError, match="'card-00001' appears in both"):
+        rig.client.run("mixed", "mixed")
+    assert len(rig.client.run("mixed", "mixed-first", on_repeat="first")) == 601
 
 
 def test_keys_that_are_other_only_while_they_are_read_add_nothing(rig, monkeypatch):
@@ -228,16 +237,16 @@ def test_rows_without_keys_that_swap_their_kept_values_are_not_the_same_batch(ri
 
 @pytest.mark.parametrize("rival", ["reordered", "reordered with keys", "other rows"])
 def test_the_same_rows_in_two_orders_are_not_both_added_by_ingests_at_once(rig, monkeypatch, rival):
-    name, record, landed = "raced-" + rival.replace(" ", "-"), datasets.Vacancy.record, []
+    name, record, landed = "raced-" + rival.replace(" ", "-"), admission.Vacancy.record, []
     reading = {"id_column" if "keys" in rival else "keep": "card"}
     rig.client.ingest(name, cards(rig, 5000), **reading)
 
     def let_the_rival_land_first(*arguments):
-        monkeypatch.setattr(datasets.Vacancy, "record", record)
+        monkeypatch.setattr(admission.Vacancy, "record", record)
         landed.append(rig.client.ingest(name, cards(rig, 1000 * (rival == "other rows"))[::-1], **reading))
         return record(*arguments)
 
-    monkeypatch.setattr(datasets.Vacancy, "record", let_the_rival_land_first)
+    monkeypatch.setattr(admission.Vacancy, "record", let_the_rival_land_first)
     if rival == "reordered":
         with pytest.raises(errors.ConflictError, match="in another order"):
             rig.client.ingest(name, cards(rig), **reading)

@@ -9,6 +9,8 @@ import math
 import secrets
 from collections import defaultdict
 from collections.abc import Callable, Iterable
+from dataclasses import dataclass
+from typing import ClassVar, Self
 
 from kestrel.cluster.catalog import keys
 from kestrel.cluster.catalog.manifest import (
@@ -27,10 +29,38 @@ from kestrel.cluster.catalog.manifest import (
 )
 from kestrel.cluster.errors import Garbled, Inconsistent, NoSuchJob
 from kestrel.cluster.etcd import Absent, Clause, Delete, Entry, Etcd, Exists, Get, Outcome, Put, majority
+from kestrel.cluster.etcd.fence import RESTORED
 from kestrel.errors import JobFailedError, NotCommittedError, NotFoundError
 
 #: The revision of a batch that is adopted as dropped. It is later than every snapshot, so none includes it.
 NEVER = 2**63 - 1
+#: Goes with each write that takes something away. Nodes watch its revision: see `witness` and `removals`.
+REMOVAL = Put(keys.LAST_REMOVAL, True)
+#: So many of a batch's `row_marks` get a key.
+_MARK_KEYS_MAX = 4
+
+
+@dataclass(frozen=True)
+class LastRestore:
+    """When the catalog was last restored, by Kestrel or by the tools of the user's own etcd. Zeros if it never was."""
+
+    GETS: ClassVar = (Get(RESTORED, prefix=True), Get(keys.SET_BACK))
+
+    #: It grows with each restore.
+    generation: int
+    #: The keys that came from the backup were created before this.
+    revision: int
+
+    @classmethod
+    def of(cls, restored: list[Entry], set_back: list[Entry]) -> Self:
+        """From what `GETS` found."""
+        found = [(entry.value, entry.modified) for entry in restored]
+        return cls(*max([(0, 0), *found, *((entry.value["era"], entry.modified) for entry in set_back)]))
+
+    @classmethod
+    def read(cls, etcd: Etcd) -> Self:
+        """Asks etcd."""
+        return cls.of(*read(etcd, list(cls.GETS)).reads)
 
 
 def new_folder(purpose: str) -> str:
@@ -47,6 +77,11 @@ def dataset_of(folder: str) -> str | None:
     """The dataset of a batch's folder. None for any other folder."""
     purpose, prefix = folder.rpartition("-")[0], batch_purpose("")
     return purpose.removeprefix(prefix) if purpose.startswith(prefix) else None
+
+
+def content_keys(dataset: str, batch: Batch) -> list[str]:
+    """The keys by which ingests of the same rows shut each other out. The first is that of the batch's digest."""
+    return [keys.content(dataset, digest) for digest in (batch.digest, *batch.row_marks[:_MARK_KEYS_MAX])]
 
 
 def open_folder(folder: str, note: dict | None = None, lease: int = 0) -> list[Clause]:
@@ -70,7 +105,7 @@ def seal_folder(folder: str, manifest: Manifest, records: list[str]) -> list[Cla
 
 def abandon_folder(folder: str) -> list[Clause]:
     """Gives up a folder that was never sealed. It must not be opened again."""
-    return [Delete(keys.writing(folder))]
+    return [Delete(keys.writing(folder)), REMOVAL]
 
 
 def discard_folder(folder: str) -> list[Clause]:
@@ -87,7 +122,11 @@ def is_unclaimed(folder: str) -> list[Clause]:
 
 def forget_orphan(folder: str) -> list[Clause]:
     """Removes what the nodes have reported of a folder."""
-    return [Delete(keys.orphan(folder), prefix=True), Delete(keys.label(folder))]
+    return [
+        Delete(keys.orphan(folder), prefix=True),
+        Delete(keys.label(folder)),
+        Delete(keys.removed(folder)),
+    ]
 
 
 def is_recorded(etcd: Etcd, folder: str, records: Iterable[str]) -> bool:

@@ -8,12 +8,10 @@ from dataclasses import dataclass, replace
 from functools import cache
 
 from kestrel.cluster.catalog import catalog, keys, records
-from kestrel.cluster.catalog.manifest import Batch, Manifest, Result, oldest_first, unpack
+from kestrel.cluster.catalog.manifest import Batch, Result, oldest_first, unpack
 from kestrel.cluster.errors import Garbled, Inconsistent
 from kestrel.cluster.etcd import (
-    Absent,
     Clause,
-    Created,
     Delete,
     Entry,
     Etcd,
@@ -30,8 +28,8 @@ log = logging.getLogger(__name__)
 _NAME = re.compile(r"[A-Za-z0-9][A-Za-z0-9._-]{0,63}")
 #: Only a dataset's name is part of a file's, so a job or a batch may be named by one of Airflow's run ids.
 _RUN_NAME = re.compile(r"[A-Za-z0-9][A-Za-z0-9._:+~-]{0,249}")
-# Each batch takes three of a transaction's 128 operations.
-_DROPS_AT_ONCE = 40
+#: Of a transaction's 128.
+_WRITES_AT_ONCE = 120
 
 
 @dataclass(frozen=True)
@@ -139,64 +137,6 @@ def _oldest_first(dataset: str, records: list[Entry]) -> list[Batch]:
     return oldest_first(replace(Batch.decode(entry.value), added=entry.created) for entry in entries)
 
 
-@dataclass(frozen=True)
-class Vacancy:
-    """The dataset could take the batch when it was looked at."""
-
-    dataset: str
-    #: The revision that created the dataset, or None if this would be its first batch.
-    created: int | None
-
-    def record(self, etcd: Etcd, batch: Batch, manifest: Manifest, conditions: list[Clause]) -> bool:
-        """The acknowledgement. False if the vacancy or the batch's folder has closed, or a condition fails."""
-        when, then = self.clauses(batch, manifest)
-        return etcd.txn([*when, *catalog.is_open(batch.folder), *conditions], then).succeeded
-
-    def clauses(self, batch: Batch, manifest: Manifest) -> tuple[list[Clause], list[Clause]]:
-        """The comparisons that the vacancy still exists, and the writes that fill it."""
-        dataset_key, batch_key = keys.dataset(self.dataset), keys.batch(self.dataset, batch.name)
-        content_key = keys.content(self.dataset, batch.digest)
-        same_dataset = Absent(dataset_key) if self.created is None else Created(dataset_key, self.created)
-        record = {"dim": batch.dim, "metric": batch.metric, "kept": batch.kept, "slots_dropped": 0}
-        return [same_dataset, Absent(batch_key), Absent(content_key)], [
-            *([Put(dataset_key, record)] if self.created is None else []),
-            Put(batch_key, batch.encode()),
-            Put(content_key, batch.name),
-            *catalog.seal_folder(batch.folder, manifest, [batch_key]),
-        ]
-
-
-def admit(
-    etcd: Etcd, dataset: str, name: str | None, digest: str, dim: int, metric: str, kept: dict[str, str]
-) -> Batch | Vacancy:
-    """The batch that already holds these points, or else room for them. Raises if they do not fit."""
-    wanted = name or default_name(digest)
-    gets = [Get(keys.dataset(dataset)), Get(keys.batch(dataset, wanted)), Get(keys.content(dataset, digest))]
-    existing, namesake, twin = catalog.read(etcd, gets).reads
-    if existing and (known := existing[0].value["dim"]) != dim:
-        raise InputError(
-            f"dataset {dataset} has {known} dimensions and this input has {dim}; ingest it as another dataset"
-        )
-    if existing and (known := existing[0].value.get("metric", "euclidean")) != metric:
-        raise InputError(
-            f"dataset {dataset} has the metric {known}, not {metric}; give --metric {known}, or ingest another dataset"
-        )
-    if existing:
-        check_kept(dataset, existing[0].value.get("kept", {}), kept)
-    if namesake:
-        batch = Batch.decode(namesake[0].value)
-        if batch.digest != digest:
-            raise ConflictError(
-                f"batch {wanted} of dataset {dataset} holds other points; choose another name, or drop it first"
-            )
-        return batch
-    if twin and name:
-        raise ConflictError(f"these very points are already batch {twin[0].value} of dataset {dataset}")
-    if twin:
-        return admit(etcd, dataset, twin[0].value, digest, dim, metric, kept)
-    return Vacancy(dataset, existing[0].created if existing else None)
-
-
 def batches_so_far(etcd: Etcd, dataset: str) -> tuple[list[Batch], Clause]:
     """The live batches, if there are any, and the condition that none has been added since."""
     outcome = catalog.read(etcd, [Get(keys.batch(dataset), prefix=True)])
@@ -204,23 +144,6 @@ def batches_so_far(etcd: Etcd, dataset: str) -> tuple[list[Batch], Clause]:
     # A damaged revision may seem to lie in the future, and the condition would then never hold.
     revision = max([outcome.revision, *(entry.modified for entry in live)])
     return [Batch.decode(entry.value) for entry in live], Unchanged(keys.batch(dataset), revision)
-
-
-def check_kept(dataset: str, known: dict[str, str], kept: dict[str, str]) -> None:
-    """Raises `InputError` unless a batch that has the columns `kept` can be read beside those that have the `known`."""
-    if known.keys() != kept.keys():
-        listed = [", ".join(names) or "no columns" for names in (known, kept)]
-        raise InputError(
-            f"dataset {dataset} keeps {listed[0]}, and this batch {listed[1]}; --keep the same in each"
-        )
-    for name in (name for name in known if known[name] != kept[name]):
-        from kestrel.io.drift import holds
-        from kestrel.io.kept import describe_difference
-
-        # Readers cast every batch to the widest type, so either may be the wider.
-        if not holds(known[name], kept[name]) and not holds(kept[name], known[name]):
-            difference = describe_difference({name: known[name]}, kept, f"dataset {dataset}", "this batch")
-            raise InputError(f"{difference}; cast it")
 
 
 def default_name(digest: str) -> str:
@@ -231,8 +154,9 @@ def default_name(digest: str) -> str:
 
 def drop_exactly(etcd: Etcd, dataset: str, chosen: list[Batch]) -> list[Batch]:
     """Drops batches that `list_batches` gave, and none that has taken the name of one since."""
-    for start in range(0, len(chosen), _DROPS_AT_ONCE):
-        while not _try_drop(etcd, dataset, chosen[start : start + _DROPS_AT_ONCE]):
+    writes_each = 2 + max((len(catalog.content_keys(dataset, batch)) for batch in chosen), default=0)
+    for start in range(0, len(chosen), step := _WRITES_AT_ONCE // writes_each):
+        while not _try_drop(etcd, dataset, chosen[start : start + step]):
             pass
     return chosen
 
@@ -246,9 +170,9 @@ def _try_drop(etcd: Etcd, dataset: str, chosen: list[Batch]) -> bool:
         return True
     # Every drop writes the dataset's key, so this one comparison shuts out all others.
     (record,) = outcome.reads[0]
-    when, then = [Modified(record.key, record.modified)], []
+    when, then = [Modified(record.key, record.modified)], [catalog.REMOVAL]
     for batch in chosen:
-        then += [Delete(keys.batch(dataset, batch.name)), Delete(keys.content(dataset, batch.digest))]
+        then += map(Delete, (keys.batch(dataset, batch.name), *catalog.content_keys(dataset, batch)))
         # Not `encode`: it would give a field whose name is damaged its default, and so hide the damage.
         value = stored[keys.batch(dataset, batch.name)] | {"added": batch.added}
         then.append(Put(keys.dropped(dataset, batch.folder), value))
@@ -258,7 +182,7 @@ def _try_drop(etcd: Etcd, dataset: str, chosen: list[Batch]) -> bool:
     else:
         slots = record.value["slots_dropped"] + sum(batch.shards for batch in chosen)
         then.append(Put(record.key, record.value | {"slots_dropped": slots}))
-    return etcd.txn(when=when, then=then, idempotent=True).succeeded
+    return etcd.txn(when, then, idempotent=True).succeeded
 
 
 def purge_dropped(etcd: Etcd) -> None:
@@ -358,9 +282,11 @@ def check_retry(etcd: Etcd, dataset: str, job: str, *, same_batches: bool) -> li
 
     Returns the conditions for queuing the job again, so that no drop can come between the check and the retry.
     """
-    outcome = catalog.read(etcd, [Get(keys.pin(dataset, job)), Get(keys.dropped(dataset), True)])
-    pins, dropped = outcome.reads
+    gets = [Get(keys.pin(dataset, job)), Get(keys.dropped(dataset), True), *catalog.LastRestore.GETS]
+    pins, dropped, *restores = (outcome := catalog.read(etcd, gets)).reads
     held = [Batch.decode(entry.value) for entry in dropped if _is_held(entry, pins)]
+    if only := {folder for pin in pins for folder in pin.value.get("only", ())}:
+        held = [batch for batch in held if batch.folder in only]
     afresh = f"`kestrel delete {job}`, and run it again on the batches that there are now"
     if same_batches:
         for batch in held:
@@ -376,9 +302,25 @@ def check_retry(etcd: Etcd, dataset: str, job: str, *, same_batches: bool) -> li
             f"job {job} was given batch {held[0].name}, which has since been dropped{others}: {afresh}; "
             "or pass --same-batches (`same_batches=True` in Python) to answer from the dropped points"
         )
+    if pins and (missed := _came_before_a_restore(etcd, dataset, pins[0], catalog.LastRestore.of(*restores))):
+        raise ConflictError(
+            f"job {job} came from a backup and lacks batch {missed}, with which it may have been submitted again "
+            f"since: {afresh}; or pass --same-batches (`same_batches=True` in Python) to go on without it"
+        )
     # A damaged revision may seem to lie in the future, and the condition would then never hold.
     revision = max([outcome.revision, *(entry.modified for entry in dropped)])
     return [Unchanged(keys.dropped(dataset), revision)]
+
+
+def _came_before_a_restore(etcd: Etcd, dataset: str, pin: Entry, restore: catalog.LastRestore) -> str | None:
+    """A batch that was ingested after this pin, and before the restore that brought the pin back."""
+    for entry in etcd.list(keys.batch(dataset)) if pin.created < restore.revision else ():
+        if (
+            pin.created < entry.created
+            and (batch := Batch.decode(entry.value)).generation < restore.generation
+        ):
+            return batch.name
+    return None
 
 
 def dropped_and_unread(etcd: Etcd) -> set[str]:

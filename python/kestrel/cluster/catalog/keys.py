@@ -16,9 +16,9 @@ its manifest without being discarded, is not dead but an *orphan*: see `orphans`
     sealed/FOLDER               the nodes keep it, though its manifest and its records should go missing
     discarded/FOLDER            kept for ever: it is to be deleted
     copies/FOLDER/FILE          where one file is now, if repair has moved it
-    datasets/DATASET            its dimension, its kept columns, and the ring slots that dropped batches had
+    datasets/DATASET            the ring slots that dropped batches had; its revision guards `admission`
     batches/DATASET/BATCH       an acknowledged batch
-    contents/DATASET/DIGEST     the name of the batch that holds these very points
+    contents/DATASET/DIGEST     the name of the batch that holds these very points, or these rows under any numbers
     dropped/DATASET/FOLDER      a dropped batch, for as long as a pin needs it
     pins/DATASET/JOB            a snapshot: the batches that were live when this key was created, their fingerprint, and the job's k;
                                 once the job has committed, the folders that hold its kept columns
@@ -33,6 +33,8 @@ its manifest without being discarded, is not dead but an *orphan*: see `orphans`
     adopted/DATASET             written whenever a batch of the dataset is adopted
     unheard/NODE                the node has not reported its orphans since the catalog was restored;
                                 its host, or nothing once a person has written it off
+    removed/FOLDER              a node saw it dropped or deleted, which a restore has undone; see `removals`
+    last-removal                written with each drop, and whenever a job stops or a folder is given up
     set-back                    when a node last found the user's own etcd restored; see `witness`
 """
 
@@ -59,6 +61,8 @@ LABELS = "labels/"
 TWINS = "twins/"
 ADOPTED = "adopted/"
 UNHEARD = "unheard/"
+REMOVED = "removed/"
+LAST_REMOVAL = "last-removal"
 SET_BACK = "set-back"
 #: `kestrel.cluster.catalog.records` describes these.
 JOBS = "jobs/"
@@ -87,6 +91,11 @@ def label(folder: str) -> str:
 def twin(folder: str) -> str:
     """The key that names the batch whose drop is the drop of this orphan too."""
     return TWINS + folder
+
+
+def removed(folder: str) -> str:
+    """The key that shows that a restore has undone the drop or the deletion of a folder."""
+    return REMOVED + folder
 
 
 def adopted(dataset: str) -> str:

@@ -121,13 +121,36 @@ class Batch(_Record):
     key: str | None = None
     #: Where rows are numbered, with a key or without, `digest` depends on their order. This one does not.
     keyed_digest: str = ""
-    #: The name of each coordinate. Empty if neither its input nor its dataset had any. See `features`.
+    #: The name of each coordinate. Empty if neither its input nor its dataset had any.
     features: tuple[str, ...] = ()
     #: The `feeds.stamp` of its files from before they were read, if they had one.
     feed_stamp: str = ""
     #: It is stored as a suffix of `id_type`. Release 08b52fe, which would tie such ids in the wrong order,
     #: knows no type of that name, and so cannot commit a job over the batch.
     has_negative_ids: bool = False
+    #: Its place among the ingests: the catalog's generation and revision just before it was recorded. Unlike `added`
+    #: it is in the label, and so survives a restore. Empty in the records of earlier releases.
+    ordinal: tuple[int, ...] = ()
+    #: True if it is known not to be a table whose rows Kestrel numbered.
+    has_own_ids: bool = False
+    #: If it `lacks_ids`: the `row_mark` of its first vector, and of the vectors in each of its largest input files.
+    first_row: str = ""
+    parts: tuple[str, ...] = ()
+
+    @property
+    def generation(self) -> int:
+        """That of the catalog into which it was ingested. 0 if that is not known."""
+        return self.ordinal[0] if self.ordinal else 0
+
+    @property
+    def lacks_ids(self) -> bool:
+        """Whether it is known to have come with neither ids nor a key, so that no job can find its repeats."""
+        return self.key == "" and bool(self.keyed_digest)
+
+    @property
+    def row_marks(self) -> tuple[str, ...]:
+        """Two batches that have one of these in common have rows in common."""
+        return (row_mark(self.keyed_digest), *self.parts) if self.keyed_digest else ()
 
     def encode(self) -> dict:
         """The record as etcd holds it."""
@@ -233,7 +256,19 @@ class Snapshot:
 
 def oldest_first(recorded: Iterable[Batch]) -> list[Batch]:
     """Puts batches that are given in the order of their records' revisions in that of `batch_order`."""
-    return batch_order.oldest_first(recorded, lambda batch: batch.name)
+    placed, latest = [], ((), "")
+    for batch in recorded:
+        # One without an ordinal follows all that were recorded before it.
+        place = (batch.ordinal, batch.folder) if batch.ordinal else latest
+        latest = max(latest, place)
+        placed.append((place, batch))
+    ingested = (batch for _, batch in sorted(placed, key=lambda pair: pair[0]))
+    return batch_order.oldest_first(ingested, lambda batch: batch.name)
+
+
+def row_mark(digest: str) -> str:
+    """The short form of a digest of some rows."""
+    return digest[:16]
 
 
 def sign_conflict(batches: Iterable[tuple[str, str, bool]]) -> str | None:

@@ -17,7 +17,7 @@ log = logging.getLogger(__name__)
 
 def suspend(folder: str) -> list[Clause]:
     """Marks the folder. It must be written together with the record that stops its job."""
-    return [Put(keys.suspended(folder), {"since": time.time()})]
+    return [Put(keys.suspended(folder), {"since": time.time()}), catalog.REMOVAL]
 
 
 def unmark(folder: str) -> list[Clause]:

@@ -290,6 +290,9 @@ class Etcd:
         reads_only = all(clause.verb in READ_VERBS for clause in (*then, *otherwise))
         if reads_only and not fast:
             otherwise = [*otherwise, _THROUGH_THE_LOG]
+        # etcd refuses to put a key twice, even with one value, as two parts of a transaction may ask it to.
+        firsts = {clause: at for at, clause in reversed(list(enumerate(then))) if clause.verb == "put"}
+        then = [clause for at, clause in enumerate(then) if firsts.get(clause, at) == at]
         parts = [[self._raw(*clause) for clause in part] for part in (when, then, otherwise)]
         if idempotent or reads_only:
             return self.from_a_sound_member(lambda member: member._ask(parts, idempotent=True))

@@ -3,6 +3,7 @@
 import tempfile
 import time
 from collections.abc import Callable, Iterator, Sequence
+from dataclasses import replace
 from pathlib import Path
 from typing import TYPE_CHECKING, TypeVar
 
@@ -40,7 +41,7 @@ class RepeatedKey(JobFailedError):
 def refuse_repeated_keys(context: Context, snapshot: Snapshot, is_over: Callable[[], bool]) -> None:
     """Raises `JobFailedError` if a key repeats, or cannot be read, and `TurnEnded` once `is_over`."""
     search = BatchReader(context, snapshot.dataset, is_over)
-    keyed = [batch for batch in snapshot.batches if batch.key]
+    keyed = [batch for batch in with_common_key(snapshot.batches) if batch.key]
     # An earlier release did not record a batch's key. Proof is costly, so it is sought only if that column repeats.
     possible = [batch for batch in snapshot.batches if batch.key is None and search.may_have_key(batch)]
     repeat = search.find_repeat(keyed + possible)
@@ -55,6 +56,16 @@ def refuse_repeated_keys(context: Context, snapshot: Snapshot, is_over: Callable
             f"{repeat} of dataset {snapshot.dataset}: remove {repeat.second} with `kestrel drop`, ingest it again, "
             f"and run under a new job id; {REMEDY}"
         )
+
+
+def with_common_key(batches: Sequence[Batch]) -> list[Batch]:
+    """Has a batch that only keeps its dataset's key count as keyed by it. Earlier releases admitted such batches."""
+    if not (key := next((batch.key for batch in batches if batch.key), None)):
+        return list(batches)
+    return [
+        replace(batch, key=key, kept_order=(key,)) if batch.key == "" and batch.kept[key] != "null" else batch
+        for batch in batches
+    ]
 
 
 def _owner(batch: Batch) -> str:

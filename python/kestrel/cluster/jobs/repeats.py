@@ -14,7 +14,7 @@ import pyarrow as pa
 from kestrel import _native
 from kestrel.cluster.catalog.manifest import Batch, DurableFile, Shard, Snapshot, is_shard
 from kestrel.cluster.context import Context
-from kestrel.cluster.jobs.repeated_keys import BatchReader
+from kestrel.cluster.jobs.repeated_keys import BatchReader, with_common_key
 from kestrel.cluster.storage.reading import SealedFolder
 from kestrel.cluster.storage.scans import Held, key, packed, scan
 from kestrel.cluster.storage.upload import takers
@@ -65,8 +65,11 @@ class Repeats:
             snapshot,
             BatchReader(context, snapshot.dataset, is_over),
         )
-        keyed = list(filter(self._reader.is_keyed, snapshot.batches))
-        plain = [batch for batch in snapshot.batches if batch not in keyed]
+        keyed = list(filter(self._reader.is_keyed, with_common_key(snapshot.batches)))
+        names = {batch.name for batch in keyed}
+        plain = [batch for batch in snapshot.batches if batch.key == "" or batch.name not in names]
+        #: The batch and the id of each repeat. A row may have both an id and a key, and is left out only once.
+        self._rows: set[tuple[str, int]] = set()
         found = itertools.chain(self._among(plain, in_shards=True), self._among(keyed, in_shards=False))
         self.found = list(itertools.islice(found, REPEATS_MAX + 1))
 
@@ -92,7 +95,10 @@ class Repeats:
         for piece in read():
             rows, _ = numbers.find(piece.numbers)
             for point, name in zip(piece.ids[rows].tolist(), texts(piece.names.take(rows)), strict=True):
+                if (piece.batch, point) in self._rows:
+                    continue
                 if name in seen:
+                    self._rows.add((piece.batch, point))
                     yield Repeat(piece.batch, point, name if in_shards else repr(name), seen[name])
                 seen.setdefault(name, piece.batch)
 

@@ -41,6 +41,8 @@ def collect(etcd: Etcd, disk: Disk, listing: Listing, holdings: Holdings, labels
     for folder, discarded, sealed, known, *in_use in _read(etcd, closed, kinds, fast=False):
         if any(in_use):
             continue
+        if discarded:
+            labels.removals.note(folder)
         if discarded or (known and not known.value and not sealed and _was_abandoned(etcd, folder, labels)):
             _delete(etcd, disk, folder)
         else:

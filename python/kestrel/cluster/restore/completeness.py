@@ -9,7 +9,7 @@ from kestrel.cluster.context import Context
 from kestrel.cluster.errors import Inconsistent
 from kestrel.cluster.etcd import Etcd, Get
 from kestrel.cluster.restore import orphans, twins, witness
-from kestrel.errors import ConflictError, DataLostError, NotFoundError, UnavailableError
+from kestrel.errors import ConflictError, UnavailableError
 
 
 class _Unheard(UnavailableError):
@@ -102,28 +102,6 @@ def against_commit(context: Context, job: str, dataset: str, folder: str) -> str
     if opened and adopted and adopted[0].modified > opened[0].created:
         return f"a batch of dataset {dataset} was adopted while it ran; run it again"
     return None
-
-
-def check_result(etcd: Etcd, job: str, folder: str) -> None:
-    """Raises if a committed job's files are gone, as they are if it was deleted after the backup was made."""
-    try:
-        files = catalog.locate(etcd, folder)
-    except NotFoundError:
-        if not etcd.get(keys.discarded(folder)):
-            raise
-        return  # It was deleted just now, after its record was read.
-    silent = {entry.key.removeprefix(keys.UNHEARD) for entry in etcd.list(keys.UNHEARD)}
-    if not all(file.nodes for file in files):
-        raise DataLostError(
-            f"job {job} has committed, but every copy of a part of its result is gone, and a batch of it was dropped or "
-            "cannot be read; "
-            f"`kestrel delete {job}` and run it again"
-        )
-    if doubtful := next((file.nodes for file in files if silent.issuperset(file.nodes)), None):
-        raise UnavailableError(
-            f"a part of the result of job {job} is at best on {' and '.join(doubtful)}, not heard from since "
-            f"the catalog was restored: start it, or `kestrel delete {job}` and run the job again"
-        )
 
 
 def _few(names: list[str]) -> str:

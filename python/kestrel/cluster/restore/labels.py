@@ -29,6 +29,7 @@ from kestrel.cluster.disk import Disk
 from kestrel.cluster.etcd import Absent, Clause, Entry, Etcd, Get, Put
 from kestrel.cluster.failures import explain
 from kestrel.cluster.redundancy import Redundancy
+from kestrel.cluster.restore.removals import Removals
 from kestrel.core.files import write_durably
 from kestrel.core.parallel import in_parallel
 from kestrel.errors import KestrelError
@@ -56,6 +57,12 @@ def batch_in(label: dict) -> tuple[str, Batch]:
     """The dataset and the record in a batch's label."""
     ((key, value),) = label["records"].items()
     return key.split("/")[1], Batch.decode(value)
+
+
+def of_orphaned_batches(etcd: Etcd, dataset: str) -> list[dict]:
+    """The labels that the nodes have reported of a dataset's orphans."""
+    found = etcd.list(keys.label(catalog.batch_purpose(dataset) + "-"))
+    return [each.value for each in found if catalog.dataset_of(each.key.removeprefix(keys.LABELS)) == dataset]
 
 
 def is_from_writer(name: str) -> bool:
@@ -150,6 +157,7 @@ class Labels:
 
     def __init__(self, etcd: Etcd, node: Node, disk: Disk) -> None:
         self._etcd, self._node, self._disk, self._dir = etcd, node.name, disk, node.dir / "labels"
+        self.removals = Removals(etcd, node)
         self._first_files: dict[str, list[str]] = {}
         #: What the catalog has been told of each orphan, the one that has waited longest for another look first.
         self._shares: dict[str, dict] = {}
@@ -184,6 +192,7 @@ class Labels:
                 needs_label = folder in self._entrusted or self._holds_a_first_file(folder, manifest)
             if needs_label and (records := self._records(folder)):
                 self._write(self._label_path(folder), _encode({"manifest": manifest, "records": records}))
+        self.removals.note_drops(here)
 
     def sift(self, folder: str, unlisted: set[str]) -> list[str]:
         """The scratch among the files that a manifest lacks. Removes the writer's label and mark, in their time."""
@@ -208,6 +217,8 @@ class Labels:
 
         Each call also reads again the label that has waited longest.
         """
+        self.removals.report()
+        self.removals.forget(filter(self._disk.size, self._shares.keys() - set(orphans)))
         self._shares = {folder: share for folder, share in self._shares.items() if folder in orphans}
         self._unreadable = {folder: paths for folder, paths in self._unreadable.items() if folder in orphans}
         known = list(self._shares)

@@ -18,7 +18,7 @@ from pathlib import Path
 
 from kestrel._native import StoreError
 from kestrel.cluster import membership
-from kestrel.cluster.catalog import catalog, datasets, features, keys
+from kestrel.cluster.catalog import admission, catalog, datasets, keys
 from kestrel.cluster.catalog.manifest import Batch, DurableFile, Manifest, Result
 from kestrel.cluster.catalog.records import ACTIVE
 from kestrel.cluster.config import Config
@@ -27,10 +27,11 @@ from kestrel.cluster.failures import explain, is_loss
 from kestrel.cluster.membership import NODES_ASKED_AT_ONCE
 from kestrel.cluster.restore import twins
 from kestrel.cluster.restore.labels import batch_in, job_in
+from kestrel.cluster.restore.removals import was_removed
 from kestrel.core.files import sync, sync_folders_above
 from kestrel.core.parallel import in_parallel
+from kestrel.core.result_format import id_type_of
 from kestrel.errors import ConflictError, DataLostError, NotFoundError, UnavailableError
-from kestrel.io.columns import line_up
 
 
 @dataclass(frozen=True)
@@ -47,15 +48,10 @@ class Orphan:
 
 
 def folders(etcd: Etcd) -> list[str]:
-    """The names alone, in the order in which to adopt them.
-
-    Batches come before the jobs that read them, and what is known to have been sealed before a namesake that
-    may have been cut short at its last step.
-    """
-    gets = [Get(keys.ORPHANS, prefix=True), Get(keys.LABELS, prefix=True, keys_only=True)]
+    """The names alone, the batches first."""
+    gets = [Get(prefix, prefix=True, keys_only=True) for prefix in (keys.ORPHANS, keys.LABELS)]
     reports, labels = etcd.txn(then=gets, fast=True).reads
-    names, sealed = {entry.key.split("/")[1] for entry in reports + labels}, once_sealed(reports)
-    return sorted(names, key=lambda name: (catalog.dataset_of(name) is None, name not in sealed, name))
+    return sorted({entry.key.split("/")[1] for entry in reports + labels})
 
 
 def once_sealed(shares: list[Entry]) -> set[str]:
@@ -80,14 +76,14 @@ def adopt(
 
     It takes the place of a record whose files are gone, and never of one that can be read. With `as_dropped`,
     a batch joins no dataset, and serves only the results whose kept columns lie in it.
-    A copy of a batch that has since been dropped joins its dataset only if it `is_named` by the operator.
+    A batch that has been dropped, or a copy of one, joins its dataset only if it `is_named` by the operator.
     Repair then sees to its second copies.
     """
     folder = orphan.folder
     if not (label := etcd.get(keys.label(folder))):
         remedy = f"if it is a batch, `kestrel orphans copy {folder} OUT` gives its points, to ingest again"
         raise NotFoundError(f"{folder} has no label, and may never have been finished: {remedy}")
-    if not is_named and _is_dropped_copy(etcd, folder, label.value):
+    if not is_named and _was_dropped(etcd, folder, label.value):
         if not _readers(etcd, folder):
             return (
                 f"Left {folder}: it is a copy of {orphan.owner}, which has since been dropped. "
@@ -118,7 +114,9 @@ def _adopt_batch(
     twin = None if as_dropped else _whole_twin(config, etcd, dataset, batch, manifest)
     if readers and (twin or as_dropped):
         record = Put(keys.dropped(dataset, folder), replace(batch, added=catalog.NEVER).encode())
-        _record(etcd, folder, manifest, [], [record, *catalog.seal_folder(folder, manifest, [])])
+        _record(
+            etcd, folder, manifest, [], [record, catalog.REMOVAL, *catalog.seal_folder(folder, manifest, [])]
+        )
         return f"Adopted {manifest.owner} as dropped: it stays for the kept columns of {readers}."
     if as_dropped:
         raise ConflictError(f"no result reads {folder}, so to adopt it as dropped would delete it")
@@ -130,8 +128,10 @@ def _adopt_batch(
             )
         return f"Left {folder}: batch {twin.name} of dataset {dataset} is a whole copy of it, so you may discard it."
 
-    conflicts = [other for other in _live(etcd, dataset) if _excludes(other, batch)]
-    twins.note_unfit(etcd, dataset, conflicts)
+    candidate = _candidate(batch)
+    objectors = admission.objections(dataset, _live(etcd, dataset), candidate)
+    if conflicts := list({other.folder: other for other, _ in objectors}.values()):
+        twins.note_unfit(etcd, dataset, conflicts)
     for conflict in conflicts:
         # If it is a copy of the orphan, it is not whole, and whatever is left of it can be spared. But kept
         # columns are read by folder, perhaps by a result that is on the very nodes that are down.
@@ -147,16 +147,24 @@ def _adopt_batch(
         )
     if conflicts and not _is_whole(config, membership.members(etcd), folder, manifest.files):
         raise DataLostError(f"a file of {folder} is corrupt, so it takes no other batch's place")
+    # The orphan stops the dataset's jobs until it is recorded, so none can run between these two steps.
     datasets.drop_exactly(etcd, dataset, conflicts)
-    room = datasets.admit(etcd, dataset, batch.name, batch.digest, batch.dim, batch.metric, batch.kept)
-    known = features.of_dataset(etcd, dataset)
-    if isinstance(room, Batch) or not line_up(known.names, batch.features):
+    if isinstance(room := admission.admit(etcd, dataset, candidate), Batch):
         raise _overtaken(manifest)
-    when, then = room.clauses(batch, manifest)
-    when += known.conditions if batch.features else []
-    _record(etcd, folder, manifest, when, [*then, Put(keys.adopted(dataset), folder)])
+    # One of an earlier release comes before all that have their own ordinals, and after those adopted before it.
+    writes = room.filling(replace(batch, ordinal=batch.ordinal or (0, 0, *room.ordinal)), manifest)
+    _record(etcd, folder, manifest, room.conditions, [*writes, Put(keys.adopted(dataset), folder)])
     names = ", ".join(conflict.name for conflict in conflicts)
     return f"Adopted {manifest.owner}{f', in place of {names}, whose files are gone' if conflicts else ''}."
+
+
+def _candidate(batch: Batch) -> admission.Candidate:
+    def overlap(other: Batch) -> str | None:
+        # One may be the other with rows appended. An ingest would have seen that, had a restore not come between.
+        may_repeat = other.generation > batch.generation and other.first_row == batch.first_row != ""
+        return admission.IN_PART if may_repeat else None
+
+    return admission.Candidate(batch, by_position=True, checks_ids=any(batch.ordinal[:2]), overlap=overlap)
 
 
 def _adopt_job(
@@ -242,9 +250,11 @@ def write_off(config: Config, etcd: Etcd, host: str) -> None:
 def copy(config: Config, etcd: Etcd, orphan: Orphan, out: Path) -> int:
     """Writes its Parquet files into the new folder `out`, and returns how many there were.
 
-    The folder appears whole and durable, since the orphan may be discarded next. It then raises `DataLostError`
-    if a file is corrupt, or the label names more.
+    A batch's files can be ingested. The folder appears whole and durable, since the orphan may be discarded next.
+    It then raises `DataLostError` if a file is corrupt or the label names more, and `ConflictError` if ids are in doubt.
     """
+    from kestrel.cluster.restore import copied_files  # It loads Arrow.
+
     if os.path.lexists(out):
         raise ConflictError(f"{out} exists: choose another folder")
     client, members = config.store_client(), membership.members(etcd)
@@ -253,7 +263,12 @@ def copy(config: Config, etcd: Etcd, orphan: Orphan, out: Path) -> int:
         for key, nodes in _holders(config, members, orphan.folder, orphan.nodes).items()
         if key[0].endswith(".parquet")
     }
-    corrupt = []
+    label, corrupt = etcd.get(keys.label(orphan.folder)), []
+    listed = Manifest.decode(label.value["manifest"]).files if label else []
+    named = [(file.path(orphan.folder), file.checksum) for file in listed if file.name.endswith(".parquet")]
+    missing = sum(file not in files for file in named)
+    if label:  # Any others are scratch.
+        files = {file: files[file] for file in named if file in files}
     with _appearing_whole(out) as stage:
         for (path, checksum), nodes in files.items():
             try:
@@ -264,18 +279,27 @@ def copy(config: Config, etcd: Etcd, orphan: Orphan, out: Path) -> int:
                 corrupt.append(path)
             else:
                 (stage / Path(path).name).write_bytes(data)
+        if label and (job := job_in(label.value)):
+            copied_files.give_ids_their_type(stage, id_type_of(job[1]))
+        elif label and (corrupt or missing):
+            copied_files.give_ids_their_type(stage, batch_in(label.value)[1].id_type)
+        elif label:
+            copied_files.as_ingested(stage, batch_in(label.value)[1])
     if corrupt:
         raise DataLostError(
             f"{out} lacks {corrupt[0]}, of which no node that is up has a good copy: start every host, and copy it again"
         )
-    if label := etcd.get(keys.label(orphan.folder)):
-        named = [f for f in Manifest.decode(label.value["manifest"]).files if f.name.endswith(".parquet")]
-        if missing := sum((file.path(orphan.folder), file.checksum) not in files for file in named):
-            raise DataLostError(
-                f"{out} lacks {missing} of the {len(named)} files of {orphan.owner}, which are on no node that "
-                "is up and has reported: start every host, and copy it again"
-            )
-    return len(files)
+    if missing:
+        raise DataLostError(
+            f"{out} lacks {missing} of the {len(named)} files of {orphan.owner}, which are on no node that "
+            "is up and has reported: start every host, and copy it again"
+        )
+    if not label and catalog.dataset_of(orphan.folder) and copied_files.may_have_negative_ids(out):
+        raise ConflictError(
+            f"{out} has the files, but without a label nothing tells whether their ids of 2^63 or more were negative: "
+            "if they were, cast the column id to int64 before you ingest them"
+        )
+    return len(os.listdir(out))
 
 
 @contextlib.contextmanager
@@ -293,14 +317,23 @@ def _appearing_whole(out: Path) -> Iterator[Path]:
 
 def is_second_copy(etcd: Etcd, label: dict) -> bool:
     """Whether, by the records alone, the dataset has a batch with the name and the contents of this orphan."""
-    (dataset, batch), manifest = batch_in(label), Manifest.decode(label["manifest"])
-    return any(twins.is_copy(etcd, live, batch, manifest) for live in _live(etcd, dataset))
+    return bool(_twin(etcd, *batch_in(label), Manifest.decode(label["manifest"])))
 
 
-def _is_dropped_copy(etcd: Etcd, folder: str, label: dict) -> bool:
-    """Whether this orphan's twin has been dropped, and its points have not been ingested once more."""
-    dataset = catalog.dataset_of(folder)
-    return bool(dataset) and twins.was_dropped(etcd, dataset, folder) and not is_second_copy(etcd, label)
+def _twin(etcd: Etcd, dataset: str, batch: Batch, manifest: Manifest) -> Batch | None:
+    if not (entry := etcd.get(keys.batch(dataset, batch.name))):
+        return None
+    namesake = replace(Batch.decode(entry.value), added=entry.created)
+    return namesake if twins.is_copy(etcd, namesake, batch, manifest) else None
+
+
+def _was_dropped(etcd: Etcd, folder: str, label: dict) -> bool:
+    """Whether this batch or its twin has been dropped, and its points have not been ingested once more."""
+    if not (dataset := catalog.dataset_of(folder)):
+        return False
+    return (was_removed(etcd, folder) or twins.was_dropped(etcd, dataset, folder)) and not is_second_copy(
+        etcd, label
+    )
 
 
 def _live(etcd: Etcd, dataset: str) -> list[Batch]:
@@ -322,26 +355,25 @@ def _readers(etcd: Etcd, folder: str) -> str:
 
 def _unseen_readers(config: Config, etcd: Etcd, batch: Batch) -> str | None:
     """What `_readers` may have missed, in words: an orphaned result is known only once a holder reports it."""
-    if batch.kept and (down := _down(config, membership.members(etcd))):
+    if batch.kept and (down := _down(config, etcd, membership.members(etcd))):
         return f"the kept columns of any result that lies on {down}, now down"
     return None
 
 
-def _down(config: Config, members: dict[str, membership.Member]) -> str:
-    """A few of the nodes that are down. Empty if all are up."""
-    return ", ".join(sorted(config.nodes.keys() - members.keys())[:5])
+def _down(config: Config, etcd: Etcd, members: Iterable[str], holders: Iterable[str] = ()) -> str:
+    """A few of the nodes that may hold files, and are no `members`. Empty if there are none.
 
-
-def _excludes(one: Batch, other: Batch) -> bool:
-    """Whether one dataset cannot have both."""
-    is_alike = (one.dim, one.metric, one.kept) == (other.dim, other.metric, other.kept)
-    is_alike = is_alike and line_up(one.features, other.features)
-    return one.name == other.name or one.digest == other.digest or not is_alike
+    The caller's own file may lack some hosts. One that is drained or written off counts only among the known `holders`.
+    """
+    unheard = {entry.key.removeprefix(keys.UNHEARD): entry.value for entry in etcd.list(keys.UNHEARD)}
+    nodes = membership.every_node(config, etcd).keys() - catalog.draining(etcd) - unheard.keys()
+    nodes |= {*holders, *(node for node, host in unheard.items() if host)}
+    return ", ".join(sorted(nodes.difference(members))[:5])
 
 
 def _whole_twin(config: Config, etcd: Etcd, dataset: str, batch: Batch, manifest: Manifest) -> Batch | None:
     """The live batch that has the same name and contents, if all of it can be read now."""
-    twin = next((live for live in _live(etcd, dataset) if twins.is_copy(etcd, live, batch, manifest)), None)
+    twin = _twin(etcd, dataset, batch, manifest)
     if twin and _is_whole(config, membership.members(etcd), twin.folder, catalog.locate(etcd, twin.folder)):
         return twin
     return None
@@ -351,10 +383,11 @@ def _is_gone(config: Config, etcd: Etcd, folder: str, remedy: str) -> bool:
     """Whether no disk has any file of a sealed folder. Raises if a node that is down may have one."""
     members = membership.members(etcd)
     held = _holders(config, members, folder, members)
-    is_held = [(file.path(folder), file.checksum) in held for file in catalog.locate(etcd, folder)]
+    files = catalog.locate(etcd, folder)
+    is_held = [(file.path(folder), file.checksum) in held for file in files]
     if all(is_held):
         return False
-    if down := _down(config, members):
+    if down := _down(config, etcd, members, (node for file in files for node in file.nodes)):
         raise UnavailableError(
             f"{folder} is in the way, and its last copy may be on {down}, now down: start "
             f"every host, or give it up with {remedy}, and adopt again"

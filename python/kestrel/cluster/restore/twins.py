@@ -13,7 +13,7 @@ from kestrel.cluster.catalog import catalog, keys
 from kestrel.cluster.catalog.manifest import Batch, DurableFile, Manifest, is_shard
 from kestrel.cluster.etcd import Etcd, Get, Modified, Put
 from kestrel.cluster.etcd.fence import RESTORED
-from kestrel.cluster.restore.labels import batch_in
+from kestrel.cluster.restore.labels import batch_in, of_orphaned_batches
 from kestrel.errors import NotFoundError
 
 
@@ -27,6 +27,9 @@ def is_copy(etcd: Etcd, live: Batch, batch: Batch, manifest: Manifest) -> bool:
         kept = sorted(file.checksum for file in files if not is_shard(file))
         return batch.name, batch.digest, batch.dim, batch.metric, batch.id_type, kept
 
+    # Rows that were numbered have the digest of the same rows with ids from 0.
+    if None not in (live.key, batch.key) and live.lacks_ids != batch.lacks_ids:
+        return False
     return (live.digest == batch.digest and live.folder != batch.folder) and (
         contents(live, catalog.locate(etcd, live.folder)) == contents(batch, manifest.files)
     )
@@ -82,10 +85,8 @@ def was_dropped(etcd: Etcd, dataset: str, folder: str) -> bool:
 
 def _second_copies(etcd: Etcd, dataset: str, batches: list[Batch]) -> Iterator[tuple[str, Batch]]:
     """The folder of each orphan that is a copy of one of `batches`, and that one."""
-    for label in etcd.list(keys.label(catalog.batch_purpose(dataset) + "-")):
-        if catalog.dataset_of(label.key.removeprefix(keys.LABELS)) != dataset:
-            continue
-        orphan, manifest = batch_in(label.value)[1], Manifest.decode(label.value["manifest"])
+    for label in of_orphaned_batches(etcd, dataset):
+        orphan, manifest = batch_in(label)[1], Manifest.decode(label["manifest"])
         for batch in batches:
             # Without its manifest it is known to be a copy of nothing.
             with contextlib.suppress(NotFoundError):

@@ -2,14 +2,17 @@
 
 import os
 from collections.abc import Callable, Sequence
+from typing import NamedTuple
 
-from kestrel.cluster import membership
-from kestrel.cluster.catalog import catalog, datasets
+from kestrel.cluster.catalog import datasets, keys
 from kestrel.cluster.catalog.manifest import Batch
+from kestrel.cluster.config import Config
+from kestrel.cluster.copy_check import Verdict, check_folder
 from kestrel.cluster.etcd import Etcd
-from kestrel.cluster.redundancy import Redundancy
-from kestrel.cluster.storage.ingest import Acknowledgement
-from kestrel.errors import InputError, NotFoundError
+from kestrel.cluster.restore import gate
+from kestrel.cluster.restore.removals import was_removed
+from kestrel.cluster.storage.ingest import Acknowledgement, vouch
+from kestrel.errors import ConflictError, InputError, NotFoundError
 from kestrel.io import feeds
 from kestrel.io.source import Reading
 
@@ -17,45 +20,73 @@ EMPTY_FEED = "the input has no rows, so no batch was added"
 Paths = Sequence[str | os.PathLike[str]]
 
 
+class Feed(NamedTuple):
+    """Some files, every option that bears on how they are read, and the batch that they are to be."""
+
+    dataset: str
+    name: str | None
+    paths: Paths
+    reading: Reading
+    keep: Sequence[str]
+    rejects: feeds.Rejects | None
+    first_id: int = 0
+
+    def stamp(self) -> str:
+        """See `feeds.stamp`."""
+        # A command and a Python list trust different orders by default, but read the same rows.
+        options = self.reading._asdict() | {"trusted_order": self.reading.trusted_order == "any"}
+        rejects_max = self.rejects and str(self.rejects.count_max)
+        return feeds.stamp(self.paths, [options, list(self.keep), self.first_id, rejects_max])
+
+
 def ingest_feed(
-    add: Callable[[Paths, str], Acknowledgement],
-    paths: Paths,
-    reading: Reading,
-    keep: Sequence[str],
-    rejects: feeds.Rejects | None,
+    config: Config, etcd: Etcd, feed: Feed, add: Callable[[Paths, str], Acknowledgement]
 ) -> Acknowledgement | None:
     """Calls `add` with the feed, or with `rejects`, with its good rows, and with its stamp.
 
-    Returns None if the feed has no rows at all.
+    Returns None if the feed has no rows at all, and there is no batch of its name.
     """
     # It is taken before the files are listed for reading, so one that arrives meanwhile counts as a change.
-    stamp = _stamp(paths, reading, keep)
+    stamp = feed.stamp()
+    # This comes first too, since a feed that is cleared while it is read was not empty.
+    was_empty = feeds.is_empty(feed.paths)
     try:
-        if not rejects:
-            return add(paths, stamp)
+        if not feed.rejects:
+            return add(feed.paths, stamp)
         from kestrel.io.rejects import sifted
 
-        with sifted(paths, reading, keep, rejects) as good:
+        with sifted(feed.paths, feed.reading, feed.keep, feed.rejects) as good:
             return add(good, stamp)
     except (InputError, NotFoundError):
-        if feeds.is_empty(paths):
-            return None
-        raise
+        if not (was_empty and feeds.is_empty(feed.paths)):
+            raise
+    if feed.name and (batch := _namesake(gate.passed(config, etcd), feed.dataset, feed.name)):
+        raise ConflictError(
+            f"the input has no rows, but batch {batch.name} of dataset {feed.dataset} holds {batch.points:,} points; "
+            f"if the feed was withdrawn, `kestrel drop {feed.dataset} {batch.name}`"
+        )
+    return None
 
 
-def _stamp(paths: Paths, reading: Reading, keep: Sequence[str]) -> str:
-    return feeds.stamp(paths, [reading.id_column, reading.vector_column, reading.metric, *keep])
-
-
-def unchanged_batch(
-    etcd: Etcd, dataset: str, name: str | None, paths: Paths, reading: Reading, keep: Sequence[str]
-) -> Batch | None:
-    """The batch of this name, if it was read from these very files, and is short of no copy that an ingest could make."""
-    if name is None:
+def unchanged_batch(config: Config, etcd: Etcd, feed: Feed) -> Acknowledgement | None:
+    """The feed's batch, if it was read from these very files, and enough of its holders have just read it back."""
+    if feed.name is None:
         raise InputError("--if-changed compares a feed with its batch; name that with --batch")
-    batch = next((batch for batch in datasets.batches_so_far(etcd, dataset)[0] if batch.name == name), None)
-    if not batch or not batch.feed_stamp or batch.feed_stamp != _stamp(paths, reading, keep):
+    batch = _namesake(etcd, feed.dataset, feed.name)
+    if (
+        not batch
+        or not batch.feed_stamp
+        or batch.feed_stamp != feed.stamp()
+        or was_removed(etcd, batch.folder)
+    ):
         return None
-    members = membership.members(etcd)
-    holders = (membership.present(file.nodes, members) for file in catalog.locate(etcd, batch.folder))
-    return batch if all(map(Redundancy.of(members.values()).is_met, holders)) else None
+    if check_folder(config.store_client(), etcd, batch.folder).verdict is not Verdict.YES:
+        return None
+    return vouch(config, etcd, Acknowledgement(batch, is_new=False))
+
+
+def _namesake(etcd: Etcd, dataset: str, name: str) -> Batch | None:
+    datasets.check_name("dataset", dataset)
+    datasets.check_name("batch", name)
+    entry = etcd.get(keys.batch(dataset, name))
+    return Batch.decode(entry.value) if entry else None

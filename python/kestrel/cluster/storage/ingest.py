@@ -2,23 +2,26 @@
 
 import contextlib
 from collections.abc import Callable
+from dataclasses import replace
 from datetime import UTC, datetime
 from functools import partial
 from typing import NamedTuple
 
 from kestrel import _native
-from kestrel.cluster.catalog import catalog, datasets, features, keys
-from kestrel.cluster.catalog.manifest import Batch, DurableFile, Manifest, is_shard, sign_conflict
+from kestrel.cluster.catalog import admission, catalog, datasets, keys
+from kestrel.cluster.catalog.admission import Candidate
+from kestrel.cluster.catalog.manifest import Batch, DurableFile, Manifest, is_shard
 from kestrel.cluster.config import Config
 from kestrel.cluster.errors import Unknown
-from kestrel.cluster.etcd import Clause, Etcd, Session
+from kestrel.cluster.etcd import Etcd, Session
 from kestrel.cluster.restore import gate, labels
+from kestrel.cluster.restore.removals import was_removed
 from kestrel.cluster.storage.confirmation import Original, confirm_copies
+from kestrel.cluster.storage.overlap import Rows
 from kestrel.cluster.storage.reading import SealedFolder
 from kestrel.cluster.storage.upload import FolderLost, Upload, takers
-from kestrel.core.result_format import ENGINE_ID_TYPE
 from kestrel.errors import ConflictError, InputError, UnavailableError
-from kestrel.io import kept_files
+from kestrel.io import columns, kept_files
 from kestrel.io.source import Source
 
 #: An ingest that is silent for this long loses its folder, and starts again if it wakes.
@@ -34,93 +37,25 @@ class Acknowledgement(NamedTuple):
     is_new: bool
 
 
-class _Repeats:
-    """Finds rows among a dataset's batches under other numbers, where no job would notice that they repeat."""
-
-    def __init__(self, dataset: str, source: Source, kept: kept_files.KeptFiles, digest: str):
-        self._dataset, self._source, self._kept, self._digest = dataset, source, kept, digest
-        #: Whether the rows have ids of their own, which a batch of an earlier release may lack.
-        self.has_ids = not (source.is_numbered or kept.key)
-        self._digests: dict[str, str] = {}
-
-    def digest_under(self, key: str) -> str:
-        """The `keyed_digest` that the rows would have with that key, or with none."""
-        if key not in self._digests:
-            points = self._source.points
-            self._digests[key] = (
-                kept_files.keyed_digest(points, self._kept._replace(key=key))
-                if key
-                else kept_files.unnumbered_digest(points)
-            )
-        return self._digests[key]
-
-    def look(self, etcd: Etcd) -> tuple[str, list[Clause]]:
-        """The digest that the rows go by, and the conditions under which that stays so. Raises if they are a batch's."""
-        batches, none_added = datasets.batches_so_far(etcd, self._dataset)
-        if any(batch.digest == self._digest for batch in batches):
-            return self._digest, [none_added]
-        kept, points = self._kept, self._source.points
-        alike = [
-            batch
-            for batch in batches
-            if batch.kept.keys() == kept.types.keys() and batch.points == points.rows
-        ]
-        if self.has_ids:
-            # Rows' numbers have always had the engine's type, so a batch of any other came with its own ids.
-            alike = [batch for batch in alike if batch.id_type == ENGINE_ID_TYPE]
-            numbered = alike and kept_files.numbered_digest(points, self._source.first_id)
-            for batch in alike:
-                if batch.digest == numbered or (
-                    batch.keyed_digest and batch.keyed_digest == self.digest_under("")
-                ):
-                    raise self._conflict(batch, "without their ids")
-            return self._digest, []
-        same = [
-            batch
-            for batch in alike
-            if batch.keyed_digest and batch.keyed_digest == self.digest_under(batch.key)
-        ]
-        # Without a key only its number names a row, so another order cannot pass for the same batch.
-        for batch in (batch for batch in same if kept.key and batch.key == kept.key):
-            return batch.digest, [none_added]
-        for batch in same:
-            raise self._conflict(
-                batch, "in another order" if batch.key == kept.key else "with another --id-column"
-            )
-        return self._digest, [none_added]
-
-    def _conflict(self, batch: Batch, how: str) -> ConflictError:
-        return ConflictError(
-            f"these vectors are already batch {batch.name} of dataset {self._dataset}, {how}; "
-            "to number them anew, drop it first"
-        )
-
-
 class _Offer(NamedTuple):
+    """An input that has been matched to its dataset, and read through."""
+
     dataset: str
-    name: str | None
-    digest: str
-    points: _native.Input
+    #: Its batch lacks what only the upload and the vacancy tell.
+    candidate: Candidate
+    source: Source
     kept: kept_files.KeptFiles
     #: Added to every id.
     id_offset: int
     #: Of the ids and vectors alone, as they were read.
     points_digest: str
-    #: See `Batch`.
-    keyed_digest: str
-    #: None for rows with ids of their own.
-    repeats: _Repeats | None
-    #: See `Source`.
-    features: tuple[str, ...]
-    #: See `Batch`.
-    feed_stamp: str = ""
 
     def remake(self, file: DurableFile, files: list[DurableFile]) -> _native.Blob | bytes:
         """What this input would have put in one of the `files` of a batch of the same points."""
         if not is_shard(file):
             return next((path.read_bytes() for path, _ in self.kept.files if path.name == file.name), b"")
         start = sum(other.rows for other in files if is_shard(other) and other.name < file.name)
-        return self.points.shard(start, start + file.rows, self.id_offset)
+        return self.source.points.shard(start, start + file.rows, self.id_offset)
 
 
 def ingest(
@@ -131,11 +66,12 @@ def ingest(
     name: str | None = None,
     progress: Callable[[int], None] = lambda _: None,
     feed_stamp: str = "",
+    by_position: bool = False,
 ) -> Acknowledgement:
     """Returns once every point is fsynced on two hosts and the batch is recorded. Safe to repeat.
 
     `progress` hears how many rows are stored so far. Raises `InputError`, and adds nothing, if the input's files
-    change before all are stored.
+    change before all are stored. For `by_position`, see `Candidate`.
     """
     datasets.check_name("dataset", dataset)
     if name is not None:
@@ -145,191 +81,236 @@ def ingest(
     with contextlib.ExitStack() as stack:
         for _ in range(_ATTEMPTS):
             if not offer:
-                matched = _in_known_types(etcd, dataset, _matched(etcd, dataset, source))
+                live, orphans = _neighbours(etcd, dataset, source)
+                matched = _in_known_types(dataset, live + orphans, _matched(dataset, live + orphans, source))
+                for _, error in admission.misfits(dataset, live, _outline(matched)):
+                    raise error
             with Session(etcd, _LEASE_SECONDS) as session:
                 upload = Upload(config, session, dataset, matched.points)
                 try:
                     # Announced before the slow validation, so that slices sent together learn of each other.
                     upload.announce()
-                    offer = offer or _validated(etcd, dataset, name, matched, stack)
-                    acknowledgement = _add(
-                        config, etcd, offer._replace(feed_stamp=feed_stamp), upload, progress
-                    )
+                    offer = offer or _validated(dataset, matched, stack, name, feed_stamp, by_position)
+                    for _, error in admission.unconfirmed_order(
+                        dataset, [] if live else orphans, offer.candidate
+                    ):
+                        raise error
+                    acknowledgement = _add(config, etcd, offer, upload, progress)
                 except FolderLost:
                     continue
-                except features.Overtaken:
+                except admission.Unmatched:  # Another batch has come since this input was matched.
                     offer = None
                     continue
-            catalog.confirm_sealed(etcd, acknowledgement.batch.folder)
-            # Once more, since the catalog may have been replaced while this call or its hosts stood still.
-            gate.wait(config, etcd, etcd.patience)
-            return acknowledgement
+            return vouch(config, etcd, acknowledgement)
     raise UnavailableError("the ingest kept losing touch with etcd, and added nothing; run it again")
 
 
-def _matched(etcd: Etcd, dataset: str, source: Source) -> Source:
-    """The input as the dataset holds its batches: with the features in their order, and a key only if they have it."""
-    known = features.of_dataset(etcd, dataset).names if source.features else ()
-    matched = source.matched_to(known, f"dataset {dataset}", "this batch")
-    if matched is source and not (source.kept and source.kept.key and source.was_numbered()):
-        return source
-    batches, _ = datasets.batches_so_far(etcd, dataset)
+def vouch(config: Config, etcd: Etcd, acknowledgement: Acknowledgement) -> Acknowledgement:
+    """The last step before any word that a batch is stored."""
+    catalog.confirm_sealed(etcd, acknowledgement.batch.folder)
+    # Once more, since the catalog may have been replaced while this call or its hosts stood still.
+    gate.wait(config, etcd, etcd.patience)
+    return acknowledgement
 
-    def with_key_as_stored(each: Source) -> Source:
-        # A dataset that was begun before a column `ID` counted as a key goes on without it.
-        is_keyless = batches and each.kept and each.kept.key and each.kept.key not in batches[0].kept
-        return each._replace(kept=each.kept.without_key()) if is_keyless and each.was_numbered() else each
 
+def _neighbours(etcd: Etcd, dataset: str, source: Source) -> tuple[list[Batch], list[Batch]]:
+    """The live batches, and the orphans that could be adopted beside both those and this input."""
+
+    def names(batch: Batch) -> tuple[int, str, set[str]]:
+        return batch.dim, batch.metric, set(batch.kept)
+
+    def could_join(orphan: Batch) -> bool:
+        features = (sorted(map(columns.fold, each.features)) for each in (orphan, own))
+        is_alike = names(orphan) == names(own) and columns.line_up(*features)
+        return is_alike and not any(admission.misfits(dataset, samples, orphan))
+
+    # The labels come first, so that a batch which is being adopted is seen at least once.
+    orphans = [labels.batch_in(label)[1] for label in labels.of_orphaned_batches(etcd, dataset)]
+    live, own = datasets.batches_so_far(etcd, dataset)[0], _outline(source)
+    samples = admission.one_of_each_shape(live)
+    return live, list(filter(could_join, admission.one_of_each_shape(orphans)))
+
+
+def _matched(dataset: str, batches: list[Batch], source: Source) -> Source:
+    """The input with its features in the order of the dataset's."""
+    matched = source.matched_to(admission.features_of(batches), f"dataset {dataset}", "this batch")
     # A batch without names was stored as it came. In another order its repeat would pass for new points.
     unnamed = [batch for batch in batches if not batch.features and batch.points == source.points.rows]
     if unnamed and matched is not source:
         with contextlib.ExitStack() as stack:
-            digest = _validated(etcd, dataset, None, with_key_as_stored(source), stack).digest
+            digest = _validated(dataset, source, stack).candidate.batch.digest
         for batch in (batch for batch in unnamed if batch.digest == digest):
             raise ConflictError(
                 f"these points are already batch {batch.name} of dataset {dataset}, which holds their features in "
                 f"another order than the dataset's; `kestrel drop {dataset} {batch.name}`, and ingest them again"
             )
-    return with_key_as_stored(matched)
+    return matched
 
 
-def _in_known_types(etcd: Etcd, dataset: str, source: Source) -> Source:
+def _in_known_types(dataset: str, batches: list[Batch], source: Source) -> Source:
     """The input with its kept columns cast to the dataset's types, but for those whose own type is wider."""
-    if not (kept := source.kept) or not (batches := datasets.batches_so_far(etcd, dataset)[0]):
+    if not (kept := source.kept) or not batches:
         return source
     from kestrel.io import drift
     from kestrel.io.kept import KeptColumns, types_of
 
-    known = drift.widest(batch.kept for batch in batches)
-    types = drift.widest([known, types_of(kept.schema)])
-    datasets.check_kept(dataset, known, types_of(schema := drift.schema_in(kept.schema, types)))
-    if schema == kept.schema:
+    types = drift.widest([*(batch.kept for batch in batches), types_of(kept.schema)])
+    if types_of(schema := drift.schema_in(kept.schema, types)) == types_of(kept.schema):
         return source
     cast = partial(drift.piece_in, types=types, owner=f"dataset {dataset}")
     return source._replace(kept=KeptColumns(schema, kept.key, lambda: map(cast, kept.pieces())))
 
 
-def _check_signs(etcd: Etcd, dataset: str, points: _native.Input) -> None:
-    """A job checks this again, since two ingests may pass at once."""
-    if points.has_negative_ids or points.id_type == ENGINE_ID_TYPE:
-        batches, _ = datasets.batches_so_far(etcd, dataset)
-        known = [(f"batch {batch.name}", batch.id_type, batch.has_negative_ids) for batch in batches]
-        if conflict := sign_conflict([*known, ("this batch", points.id_type, points.has_negative_ids)]):
-            raise InputError(conflict)
+def _outline(source: Source) -> Batch:
+    """As much of the input's record as is known before a row is read."""
+    points, types = source.points, {}
+    if source.kept:
+        from kestrel.io.kept import types_of
+
+        types = types_of(source.kept.schema)
+    key = (source.kept and source.kept.key) or ""
+    return Batch(
+        name="",
+        folder="",
+        points=points.rows,
+        dim=points.dim,
+        shards=0,
+        size=0,
+        digest="",
+        ingested_at="",
+        id_type=points.id_type,
+        kept=types,
+        kept_order=tuple(types),
+        metric=points.metric,
+        key=key,
+        features=source.features,
+        has_negative_ids=points.has_negative_ids,
+        has_own_ids=not (source.is_numbered or points.is_numbered or key),
+    )
 
 
 def _validated(
-    etcd: Etcd, dataset: str, name: str | None, source: Source, stack: contextlib.ExitStack
+    dataset: str,
+    source: Source,
+    stack: contextlib.ExitStack,
+    name: str | None = None,
+    feed_stamp: str = "",
+    by_position: bool = False,
 ) -> _Offer:
-    _check_signs(etcd, dataset, source.points)
+    if source.first_id + source.points.rows > 2**64:
+        raise InputError(f"--first-id is {source.first_id}, so the last row's id would pass 2^64 - 1")
     digest = kept_files.with_keys(points_digest := source.points.validate(), source.kept)
     id_offset = kept_files.first_row_number(digest) if source.is_numbered else 0
     kept = stack.enter_context(kept_files.spooled(source.kept, id_offset))
-    repeats, keyed_digest = None, ""
-    if source.is_numbered or kept.key or source.was_numbered():
-        repeats = _Repeats(dataset, source, kept, digest)
-        keyed_digest = "" if repeats.has_ids else repeats.digest_under(kept.key)
-        digest, _ = repeats.look(etcd)
+    rows = Rows(source, kept)
+    batch = replace(
+        _outline(source),
+        name=name or datasets.default_name(digest),
+        digest=digest,
+        keyed_digest=rows.keyed_digest,
+        first_row=rows.first_row,
+        parts=rows.parts,
+        feed_stamp=feed_stamp,
+    )
     source.points.check_unchanged()
     _native.failpoint("ingest.before_upload")
-    return _Offer(
-        dataset,
-        name,
-        digest,
-        source.points,
-        kept,
-        id_offset,
-        points_digest,
-        keyed_digest,
-        repeats,
-        source.features,
-    )
+    candidate = Candidate(batch, is_named=bool(name), by_position=by_position, overlap=rows.overlap)
+    return _Offer(dataset, candidate, source, kept, id_offset, points_digest)
 
 
 def _add(
     config: Config, etcd: Etcd, offer: _Offer, upload: Upload, progress: Callable[[int], None]
 ) -> Acknowledgement:
-    dataset, points = offer.dataset, offer.points
     is_open, unanswered = True, None
-    while not isinstance(
-        room := datasets.admit(
-            etcd, dataset, offer.name, offer.digest, points.dim, points.metric, offer.kept.types
-        ),
-        Batch,
-    ):
+    room = admission.admit(etcd, offer.dataset, offer.candidate)
+    while not isinstance(room, Batch):
         if not is_open:
             # An unanswered record may have landed and been dropped since. Starting over would undo that.
             raise unanswered or FolderLost
         try:
-            files = upload.store(progress, offer.kept.files, offer.id_offset)
-            points.check_unchanged()
-            if upload.digest() != offer.points_digest:
-                raise InputError(
-                    "the points changed while they were stored; start again once nothing writes to them"
-                )
-            named = features.for_batch(etcd, dataset, offer.features)
-        except (InputError, features.Overtaken) as error:
+            files = _stored(offer, upload, progress)
+            # Other ingests have landed meanwhile, and this one takes its place after them.
+            if isinstance(room := admission.admit(etcd, offer.dataset, offer.candidate), Batch):
+                break
+            batch = replace(
+                offer.candidate.batch,
+                folder=upload.folder,
+                shards=sum(map(is_shard, files)),
+                size=sum(file.size for file in files),
+                ingested_at=datetime.now(UTC).isoformat(timespec="seconds"),
+                features=room.features,
+                ordinal=room.ordinal,
+            )
+            manifest = Manifest(f"batch {batch.name} of dataset {offer.dataset}", files)
+            gate.wait(config, etcd, etcd.patience)
+            labels.store_label(config.store_client(), etcd, upload.folder, room.filling(batch, manifest))
+            _native.failpoint("ingest.before_record")
+            try:
+                if upload.is_still_stored() and room.record(etcd, batch, manifest, upload.holders_stay()):
+                    labels.store_marks(config.store_client(), etcd, upload.folder, manifest)
+                    _native.failpoint("ingest.after_record")
+                    return Acknowledgement(batch, is_new=True)
+            except Unknown as error:
+                unanswered = error
+            # Read before `admit` does, so that a record that lands between the two is found.
+            is_open = etcd.get(keys.writing(upload.folder)) is not None
+            room = admission.admit(etcd, offer.dataset, offer.candidate)
+        except InputError as error:
             # A refusal says that nothing was added, but an unanswered record may yet land.
             raise unanswered or error from None
-        name = offer.name or datasets.default_name(offer.digest)
-        size, now = sum(file.size for file in files), datetime.now(UTC).isoformat(timespec="seconds")
-        batch = Batch(
-            name,
-            upload.folder,
-            points.rows,
-            points.dim,
-            sum(map(is_shard, files)),
-            size,
-            offer.digest,
-            now,
-            id_type=points.id_type,
-            kept=offer.kept.types,
-            kept_order=tuple(offer.kept.types),
-            metric=points.metric,
-            key=offer.kept.key,
-            keyed_digest=offer.keyed_digest,
-            features=named.names,
-            feed_stamp=offer.feed_stamp,
-            has_negative_ids=points.has_negative_ids,
-        )
-        manifest = Manifest(f"batch {name} of dataset {dataset}", files)
-        gate.wait(config, etcd, etcd.patience)
-        labels.store_label(config.store_client(), etcd, upload.folder, room.clauses(batch, manifest)[1])
-        _native.failpoint("ingest.before_record")
-        if not upload.is_still_stored():
-            is_open = etcd.get(keys.writing(upload.folder)) is not None
-            continue
-        # Another ingest may have added the same rows, in another order, while these were stored.
-        digest, no_rival = offer.repeats.look(etcd) if offer.repeats else (offer.digest, [])
-        if digest != offer.digest:
-            offer = offer._replace(digest=digest)
-            continue
-        try:
-            if room.record(etcd, batch, manifest, [*upload.holders_stay(), *no_rival, *named.conditions]):
-                labels.store_marks(config.store_client(), etcd, upload.folder, manifest)
-                _native.failpoint("ingest.after_record")
-                return Acknowledgement(batch, is_new=True)
-        except Unknown as error:
-            unanswered = error
-        # Read before `admit` does, so that a record that lands between the two is found.
-        is_open = etcd.get(keys.writing(upload.folder)) is not None
-    remedy = f"`kestrel drop {dataset} {room.name}`, and ingest them again"
-    if room.folder != upload.folder:
-        confirm_copies(
-            config, etcd, room.folder, Original(offer.remake, upload.folder), f"batch {room.name}", remedy
-        )
-    else:  # Its record went unanswered, and has landed.
+    if room.folder == upload.folder:  # Its record went unanswered, and has landed.
         labels.store_marks(config.store_client(), etcd, upload.folder, manifest)
+    else:
+        _confirm_repeat(config, etcd, offer, room, upload.folder)
+    return Acknowledgement(room, is_new=room.folder == upload.folder)
+
+
+def _stored(offer: _Offer, upload: Upload, progress: Callable[[int], None]) -> list[DurableFile]:
+    files = upload.store(progress, offer.kept.files, offer.id_offset)
+    offer.source.points.check_unchanged()
+    if upload.digest() != offer.points_digest:
+        raise InputError("the points changed while they were stored; start again once nothing writes to them")
+    return files
+
+
+def _confirm_repeat(config: Config, etcd: Etcd, offer: _Offer, twin: Batch, scratch: str) -> None:
+    """Raises unless `twin` has the offer's ids and kept values too, and enough copies. It makes those that it can."""
+    remedy = f"`kestrel drop {offer.dataset} {twin.name}`, and ingest them again"
+    # Another backup may have the tombstone of such a folder, and restoring that would delete what it holds.
+    if was_removed(etcd, twin.folder):
+        raise ConflictError(f"these points are batch {twin.name}, whose drop a restore has undone; {remedy}")
+
+    def remake(file: DurableFile, files: list[DurableFile]) -> _native.Blob | bytes:
+        # If no node remembers a drop, a missing file may be the only sign of it.
+        may_be_revived = twin.generation < catalog.LastRestore.read(etcd).generation
+        return b"" if may_be_revived else offer.remake(file, files)
+
+    confirm_copies(config, etcd, twin.folder, Original(remake, scratch), f"batch {twin.name}", remedy)
+    folder = SealedFolder(config, etcd, twin.folder, f"batch {twin.name}", remedy)
+    if how := _other_numbers(offer, twin, folder):
+        raise ConflictError(
+            f"these vectors are already batch {twin.name} of dataset {offer.dataset}, {how}; {remedy}"
+        )
     # A batch's digest leaves out its kept values, so a correction of those looks like a repeat.
-    if offer.kept.files and room.folder != upload.folder:
-        folder = SealedFolder(config, etcd, room.folder, f"batch {room.name}", remedy)
+    if offer.kept.files:
         stored = (folder.fetch(file) for file in folder.files if not is_shard(file))
-        if room.kept != offer.kept.types:
+        if twin.kept != offer.kept.types:
             from kestrel.io.drift import file_in
 
             stored = (file_in(data, offer.kept.types, "the input") for data in stored)
         if column := kept_files.changed_column(offer.kept, stored):
             raise ConflictError(
-                f"these points are batch {room.name}, which has other values of {column}; to correct them, {remedy}"
+                f"these points are batch {twin.name}, which has other values of {column}; to correct them, {remedy}"
             )
-    return Acknowledgement(room, is_new=room.folder == upload.folder)
+
+
+def _other_numbers(offer: _Offer, twin: Batch, folder: SealedFolder) -> str | None:
+    """How the twin's ids differ from the offer's, if they do. No digest covers where the rows' numbers start."""
+    import numpy as np
+
+    shard = next(filter(is_shard, folder.files))
+    first_id = int(np.frombuffer(folder.read_ids(shard, np.arange(shard.rows)), np.uint64).min())
+    if first_id == kept_files.first_row_number(twin.digest):
+        return None if offer.source.is_numbered else "without their ids"
+    is_same = twin.digest == offer.candidate.batch.digest or first_id == offer.source.first_id
+    return None if is_same and not offer.source.is_numbered else "with other ids"

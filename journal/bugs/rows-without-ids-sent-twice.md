@@ -1,0 +1,16 @@
+# A folder without ids counted twice once it had gained a file
+
+**Found by.** An independent check of inputs.
+
+**How it showed.** A late part arrived, and the same `ingest` was run again. The job had each earlier row twice.
+
+**Cause.** Only whole batches of equal size were compared.
+
+**Fix.** The record of a batch without ids has a digest of each of its 16 largest files, and of its first row. An input is refused if it has
+one of those files, if one of its files is a whole batch, or if it begins with a whole batch.
+
+**What did not work.** Comparing single rows was weighed, and is unsound: two transactions may have one vector, as a bot's do.
+
+**Test.** `test_rows_without_ids_are_not_added_again_with_more_or_fewer_files_or_rows` in `tests/cluster/catalog/test_admission.py`.
+
+**Cost.** Up to 350 bytes in such a record. Rows that are cut into other files and mixed with new ones are still not known again.

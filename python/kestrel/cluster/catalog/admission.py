@@ -1,0 +1,253 @@
+"""The one rule by which a batch joins a dataset, whether it is ingested or adopted.
+
+A dataset's live batches decide its columns, its features and its kind of id. `admit` compares a candidate with them,
+and its `Vacancy` holds only until something happens that could change the verdict:
+
+- The dataset's record is written. Every drop does that, and so does a batch of a `_Shape` that is new to the dataset.
+- A batch is recorded that has the same name, the same digest, or one of the same `Batch.row_marks`.
+
+So slices that are alike, and have different rows, never make each other try again.
+See journal/designs/one-admission.md.
+"""
+
+from collections.abc import Callable, Iterator, Sequence
+from dataclasses import dataclass
+from typing import NamedTuple
+
+from kestrel.cluster.catalog import catalog, keys
+from kestrel.cluster.catalog.manifest import Batch, Manifest, sign_conflict
+from kestrel.cluster.etcd import Absent, Clause, Created, Etcd, Get, Put, Unchanged
+from kestrel.core.result_format import ENGINE_ID_TYPE
+from kestrel.errors import ConflictError, InputError, KestrelError
+from kestrel.io.columns import line_up
+
+#: How a batch overlaps with a candidate that has some of its rows, or all of them and more.
+IN_PART = "in part"
+_SAME_IDS = "give every batch the same --id-column, of one type, or `--id-column none`"
+
+
+class Unmatched(InputError):
+    """The candidate's features are in another order than the dataset's, or its kept columns have other types."""
+
+
+class Candidate(NamedTuple):
+    """A batch that asks to join a dataset."""
+
+    batch: Batch
+    #: Whether the user chose its name. If not, a batch of any name may stand for it.
+    is_named: bool = True
+    #: The user's word that batches without names have their features in this one's order.
+    by_position: bool = False
+    #: False for an orphan of a release that let a dataset mix its kinds of id.
+    checks_ids: bool = True
+    #: Says how a live batch has some of its rows, where only the rows show that and the records do not.
+    overlap: Callable[[Batch], str | None] = lambda _: None
+
+
+class _Shape(NamedTuple):
+    """All that decides whether batches of different rows can share a dataset."""
+
+    dim: int
+    metric: str
+    kept: tuple[tuple[str, str], ...]
+    features: tuple[str, ...]
+    key: str | None
+    #: In words, where a batch without a key has its ids from. Empty if that is not known, or fits either.
+    ids: str
+    id_type: str
+    has_negative_ids: bool
+
+    @classmethod
+    def of(cls, batch: Batch) -> "_Shape":
+        has_ids = batch.has_own_ids or batch.id_type != ENGINE_ID_TYPE
+        ids = "no ids" if batch.lacks_ids else "integer ids" if has_ids else ""
+        columns = batch.dim, batch.metric, tuple(sorted(batch.kept.items())), batch.features
+        return cls(*columns, batch.key, ids, batch.id_type, batch.has_negative_ids)
+
+
+@dataclass(frozen=True)
+class Vacancy:
+    """The dataset could take the candidate when it was looked at."""
+
+    dataset: str
+    #: The comparisons that it still can.
+    conditions: list[Clause]
+    #: The write of the dataset's record, if the candidate's shape is new to it.
+    writes: list[Clause]
+    #: The dataset's features, or the candidate's if it has none.
+    features: tuple[str, ...]
+    #: The `Batch.ordinal` of a batch that is ingested now.
+    ordinal: tuple[int, int]
+
+    def record(self, etcd: Etcd, batch: Batch, manifest: Manifest, conditions: list[Clause]) -> bool:
+        """The acknowledgement. False if the vacancy or the batch's folder has closed, or a condition fails."""
+        when = [*self.conditions, *catalog.is_open(batch.folder), *conditions]
+        return etcd.txn(when, self.filling(batch, manifest)).succeeded
+
+    def filling(self, batch: Batch, manifest: Manifest) -> list[Clause]:
+        """The writes that add the batch."""
+        batch_key = keys.batch(self.dataset, batch.name)
+        return [
+            *self.writes,
+            Put(batch_key, batch.encode()),
+            *(Put(key, batch.name) for key in catalog.content_keys(self.dataset, batch)),
+            *catalog.seal_folder(batch.folder, manifest, [batch_key]),
+        ]
+
+
+def admit(etcd: Etcd, dataset: str, candidate: Candidate) -> Batch | Vacancy:
+    """The batch that already holds these points, or else room for them. Raises the first of the `objections`."""
+    batch = candidate.batch
+    by_digest, *by_rows = catalog.content_keys(dataset, batch)
+    record_key, own_keys = keys.dataset(dataset), (keys.batch(dataset, batch.name), by_digest)
+    gets = [Get(record_key), Get(keys.batch(dataset), prefix=True), *map(Get, own_keys)]
+    outcome = catalog.read(etcd, [*gets, *catalog.LastRestore.GETS])
+    record, entries, namesake, twin, *restores = outcome.reads
+    live = [Batch.decode(entry.value) for entry in entries]
+    for other, error in objections(dataset, live, candidate):
+        if error:
+            raise error
+        return other
+    for entry in (*namesake, *twin):
+        raise ConflictError(catalog.explain_damage(entry.key))
+
+    # A damaged revision may seem to lie in the future, and the conditions would then never hold.
+    revision = max([outcome.revision, *(entry.modified for entry in record)])
+    conditions = [Created(record_key, record[0].created if record else 0), *map(Absent, own_keys)]
+    conditions += [Unchanged(key, revision, prefix=False) for key in (record_key, *by_rows)]
+    first = {"dim": batch.dim, "metric": batch.metric, "kept": batch.kept, "slots_dropped": 0}
+    is_new_shape = _Shape.of(batch) not in map(_Shape.of, live)
+    writes = [Put(record_key, record[0].value if record else first)] if is_new_shape else []
+    ordinal = catalog.LastRestore.of(*restores).generation, outcome.revision
+    return Vacancy(dataset, conditions, writes, features_of(live) or batch.features, ordinal)
+
+
+def features_of(batches: Sequence[Batch]) -> tuple[str, ...]:
+    """The names that these batches of one dataset give their coordinates. Empty if none has any."""
+    return next((batch.features for batch in batches if batch.features), ())
+
+
+def one_of_each_shape(batches: Sequence[Batch]) -> list[Batch]:
+    """The few batches that stand for all of these, as far as `misfits` goes."""
+    return list({_Shape.of(batch): batch for batch in batches}.values())
+
+
+def objections(
+    dataset: str, live: Sequence[Batch], candidate: Candidate
+) -> Iterator[tuple[Batch, KestrelError | None]]:
+    """Each batch beside which the candidate cannot stand, and why. There is no error if it is that batch, sent again."""
+    batch = candidate.batch
+    yield from misfits(dataset, live, batch)
+    # Rows with keys are the same points in any order.
+    twins = [other for other in live if other.digest == batch.digest] or [
+        other
+        for other in live
+        if batch.key
+        and batch.keyed_digest
+        and (other.key, other.keyed_digest) == (batch.key, batch.keyed_digest)
+    ]
+    overlaps = _overlaps(dataset, live, candidate)
+    if (
+        not twins
+    ):  # An overlap says more than that the name is taken, but must not refuse a batch that is sent again.
+        yield from overlaps
+    for other in (other for other in live if other.name == batch.name):
+        taken = f"batch {batch.name} of dataset {dataset} holds other points; choose another name, or drop it first"
+        yield other, None if other in twins else ConflictError(taken)
+    for other in twins:
+        repeat = ConflictError(f"these very points are already batch {other.name} of dataset {dataset}")
+        yield other, repeat if candidate.is_named else None
+    yield from overlaps
+    if candidate.checks_ids:
+        yield from _other_ids(dataset, live, batch)
+    yield from unconfirmed_order(dataset, live, candidate)
+
+
+def misfits(dataset: str, live: Sequence[Batch], batch: Batch) -> Iterator[tuple[Batch, InputError]]:
+    """The objections that the columns alone raise, and that are therefore known before a row is read."""
+    verdicts: dict[_Shape, InputError | None] = {}
+    for other in live:
+        if (shape := _Shape.of(other)) not in verdicts:
+            verdicts[shape] = _misfit(dataset, other, batch)
+        if error := verdicts[shape]:
+            yield other, error
+
+
+def _misfit(dataset: str, known: Batch, batch: Batch) -> InputError | None:
+    if known.dim != batch.dim:
+        return InputError(
+            f"dataset {dataset} has {known.dim} dimensions and this input has {batch.dim}; ingest it as another dataset"
+        )
+    if known.metric != batch.metric:
+        return InputError(
+            f"dataset {dataset} has the metric {known.metric}, not {batch.metric}; "
+            f"give --metric {known.metric}, or ingest another dataset"
+        )
+    sides = (f"batch {known.name}", known), ("this batch", batch)
+    if conflict := sign_conflict((name, each.id_type, each.has_negative_ids) for name, each in sides):
+        return InputError(conflict)
+    if known.kept.keys() != batch.kept.keys():
+        listed = [", ".join(each.kept) or "no columns" for each in (known, batch)]
+        remedy = _SAME_IDS if batch.key and batch.key not in known.kept else "--keep the same in each"
+        return InputError(f"dataset {dataset} keeps {listed[0]}, and this batch {listed[1]}; {remedy}")
+    for name in (name for name in known.kept if known.kept[name] != batch.kept[name]):
+        from kestrel.io.drift import holds  # It loads Arrow.
+
+        # Readers cast every batch to the widest type, so either may be the wider.
+        if not holds(one := known.kept[name], other := batch.kept[name]) and not holds(other, one):
+            return Unmatched(
+                f"column {name!r} is {one} in dataset {dataset}, but {other} in this batch; cast it"
+            )
+    if not line_up(known.features, batch.features):
+        return Unmatched(
+            f"dataset {dataset} has other features than this batch, or has them in another order"
+        )
+    return None
+
+
+def _overlaps(
+    dataset: str, live: Sequence[Batch], candidate: Candidate
+) -> Iterator[tuple[Batch, ConflictError]]:
+    """Finds rows that a batch has under other numbers, where no job would notice that they repeat."""
+    batch = candidate.batch
+    marks = set(batch.row_marks)
+    for other in live:
+        how: str | None
+        if batch.keyed_digest and other.keyed_digest == batch.keyed_digest:
+            how = "in another order"
+        else:
+            how = candidate.overlap(other) if marks.isdisjoint(other.row_marks) else IN_PART
+        if how:
+            remedy = "send only the new rows, or" if how == IN_PART else "to number them anew,"
+            found = f"these vectors are already batch {other.name} of dataset {dataset}, {how}"
+            yield other, ConflictError(f"{found}; {remedy} drop it first")
+
+
+def _other_ids(dataset: str, live: Sequence[Batch], batch: Batch) -> Iterator[tuple[Batch, InputError]]:
+    """Nothing can show that a row with one kind of id repeats a row with another.
+
+    Where an earlier release has let a dataset mix them, it goes on taking each kind that it has.
+    """
+
+    def kind(each: Batch) -> str:
+        return f"the key {each.key!r}" if each.key else _Shape.of(each).ids
+
+    own = kind(batch)
+    if own and own in map(kind, live):
+        return
+    for other in live:
+        if other.key not in (None, batch.key) or (own and kind(other)):
+            found = f"dataset {dataset} has {kind(other) or 'no key'}, and this batch has {own or 'no key'}"
+            yield other, InputError(f"{found}, so a row that both have would count twice; {_SAME_IDS}")
+
+
+def unconfirmed_order(
+    dataset: str, live: Sequence[Batch], candidate: Candidate
+) -> Iterator[tuple[Batch, InputError]]:
+    """Objects to the first features with names, since nothing shows which coordinate of earlier batches each is."""
+    if candidate.batch.features and not candidate.by_position and not features_of(live):
+        error = InputError(
+            f"the batches of dataset {dataset} have no names for their features; list this batch's in their order "
+            "with --vector-column, and confirm that with --by-position (`by_position=True` in Python)"
+        )
+        yield from ((other, error) for other in live)

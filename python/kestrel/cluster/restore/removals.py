@@ -1,0 +1,84 @@
+"""What the disks remember of batches that were dropped and results that were deleted.
+
+A restore forgets those removals. The files may still exist, on a host that was down or for a result's kept columns,
+and would pass for data that is wanted. So each holder keeps an empty file, `removed/FOLDER`, and tells a
+restored catalog of it under `keys.REMOVED`. That never deletes anything: it only has the operator asked.
+"""
+
+import contextlib
+from collections.abc import Iterable
+from pathlib import Path
+
+from kestrel.cluster.catalog import catalog, keys
+from kestrel.cluster.config import Node
+from kestrel.cluster.etcd import Etcd, Get, Put
+from kestrel.core.files import write_durably
+
+#: A node remembers so many removals, the latest.
+_REMEMBERED_MAX = 2000
+#: Each takes two of a transaction's 128 operations.
+_FOLDERS_AT_ONCE = 60
+
+
+def was_removed(etcd: Etcd, folder: str) -> bool:
+    """Whether a node saw this batch dropped, or this result deleted, in a catalog that a restore has replaced."""
+    return etcd.get(keys.removed(folder)) is not None
+
+
+class Removals:
+    """One node's notes."""
+
+    def __init__(self, etcd: Etcd, node: Node) -> None:
+        self._etcd, self._node, self._dir = etcd, node.name, node.dir / "removed"
+        #: The revision of `keys.LAST_REMOVAL` at which the dropped batches were last read.
+        self._seen: int | None = None
+        self._has_reported = False
+
+    def note(self, folder: str) -> None:
+        """A disk that cannot take the note must still be cleared."""
+        if not self._path(folder).exists():
+            with contextlib.suppress(OSError):
+                self._dir.mkdir(exist_ok=True)
+                write_durably(self._path(folder), "")
+
+    def forget(self, folders: Iterable[str]) -> None:
+        """For orphans that have been adopted."""
+        for folder in folders:
+            self._path(folder).unlink(missing_ok=True)
+            self._seen = None  # It may have been adopted as dropped.
+
+    def note_drops(self, here: set[str]) -> None:
+        """Notes those of these folders that are dropped batches, and forgets the oldest notes."""
+        latest = entry.modified if (entry := self._etcd.get(keys.LAST_REMOVAL, fast=True)) else 0
+        if latest == self._seen:
+            return
+        (dropped,) = self._etcd.txn(then=[Get(keys.DROPPED, prefix=True, keys_only=True)], fast=True).reads
+        for folder in here.intersection(each.key.rpartition("/")[2] for each in dropped):
+            self.note(folder)
+        with contextlib.suppress(FileNotFoundError):
+            for path in sorted(self._notes(), key=lambda path: path.stat().st_mtime)[:-_REMEMBERED_MAX]:
+                path.unlink()
+        self._seen = latest
+
+    def report(self) -> None:
+        """Tells a restored catalog, before the node joins it, of the removals that it has forgotten."""
+        if not self._has_reported and (folders := [path.name for path in self._notes()]):
+            is_unheard = self._etcd.get(keys.unheard(self._node))
+            for start in range(0, len(folders), _FOLDERS_AT_ONCE) if is_unheard else ():
+                self._report(folders[start : start + _FOLDERS_AT_ONCE])
+        self._has_reported = True
+
+    def _report(self, folders: list[str]) -> None:
+        traces = [
+            key for f in folders for key in (keys.discarded(f), keys.dropped(catalog.dataset_of(f) or "", f))
+        ]
+        found = catalog.read(self._etcd, [Get(key, keys_only=True) for key in traces]).reads
+        known = {entry.key.rpartition("/")[2] for entries in found for entry in entries}
+        if writes := [Put(keys.removed(folder), True) for folder in folders if folder not in known]:
+            self._etcd.txn(then=writes, idempotent=True)
+
+    def _notes(self) -> list[Path]:
+        return list(self._dir.glob("[!.]*"))
+
+    def _path(self, folder: str) -> Path:
+        return self._dir / folder

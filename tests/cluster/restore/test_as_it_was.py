@@ -1,0 +1,122 @@
+"""After a restore, `adopt --all` brings back what was there, in its order, and nothing that had been removed."""
+
+from types import SimpleNamespace
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.parquet as pq
+import pytest
+from kestrel.cluster.catalog import keys
+from kestrel.errors import ConflictError
+
+from tests.cluster.restore.test_across_a_restore import restore
+
+DAYS = ["mon", "tue", "wed", "thu", "fri", "sat"]
+
+
+def features(first_id: int, order: str) -> pa.Table:
+    values = dict(zip("abc", np.random.default_rng(first_id).random((3, 20), np.float32), strict=True))
+    return pa.table({"id": np.arange(20) + first_id} | {name: values[name] for name in order})
+
+
+def signed(rig) -> pa.Table:
+    ids = np.random.default_rng(0).permutation(5000).astype(np.int32) - 50
+    return rig.points(5000).set_column(0, "id", [ids]).append_column("card", [ids % 7])
+
+
+def without_ids(rig) -> pa.Table:
+    return rig.points(50).drop_columns("id")
+
+
+def notes(rig, name: str) -> list:
+    return list(rig.cluster.dir.glob(f"node*/labels/{name}"))
+
+
+@pytest.fixture(scope="module")
+def story(start_module_rig):
+    """Each dataset has a story of its own. One node is down for the last removals, and so keeps their files."""
+    rig = start_module_rig(3, repair_after_seconds=1000)
+    client, ingest = rig.client, rig.client.ingest
+
+    def with_amounts(first_id: int, kind: type) -> pa.Table:
+        return rig.points(20, first_id).append_column("amount", [np.arange(20, dtype=kind)])
+
+    ingest("wider", with_amounts(0, np.int32), keep="amount")
+    revived = [ingest(name, with_amounts(0, np.int32), batch="b", keep="amount") for name in ("gone", "held")]
+    client.run("held", "held", 2)
+    ingest("jobs", rig.points(20))
+    hold = rig.arm("task.route.start", "always hold")
+    rig.kestrel("run", "wider", "--job=stopped", "--k=2", "--detach")
+    client.cancel("stopped")
+    hold.unlink()
+    rig.kestrel("backup", rig.folder / "backup")
+
+    for number, day in enumerate(DAYS[:-1]):
+        ingest("days", rig.points(20, 10 * number), batch=day)
+    ingest("wider", with_amounts(20, np.int64), keep="amount")
+    ingest("named", features(0, "abc"))
+    for dataset in ("reversed", "grown"):
+        ingest(dataset, without_ids(rig))
+    copied = ingest("signs", signed(rig), keep="card").folder
+    client.drop("gone", "b"), client.drop("held", "b")
+    deleted = client.run("jobs", "deleted", 2, regions=1).record.folder
+    rig.until(
+        lambda: len(notes(rig, f"{deleted}.sealed")) >= 2 and revived[0].folder not in rig.folders_on_disks()
+    )
+    rig.kill(max(set(next(iter(rig.listed(deleted).values()))) - {client.jobs()[-1]["coordinator"]}))
+    client.delete("deleted")
+    rig.until(lambda: len(list(rig.cluster.dir.glob(f"node*/files/{deleted}"))) == 1)
+    rig.arm("commit.before")
+    rig.kestrel("run", "jobs", "--job=uncommitted", "--k=2", "--detach")
+    held = rig.caught("commit.before")
+    restore(rig, nodes=0)
+    held.unlink(missing_ok=True)
+    rig.cluster.up()
+    rig.until(lambda: not rig.etcd.list(keys.UNHEARD))
+
+    ingest = client.ingest
+    ingest("days", rig.points(20, 50), batch=DAYS[-1])
+    ingest("named", features(20, "cba"))
+    ingest("reversed", without_ids(rig)[::-1])
+    ingest("grown", pa.concat_tables([without_ids(rig), rig.points(5, 5).drop_columns("id")]))
+    ingest("signs", rig.points(20, 2**63).append_column("card", [np.arange(20, dtype=np.int32)]), keep="card")
+    rig.kestrel("orphans", "copy", copied, rig.folder / "copy")
+    return SimpleNamespace(rig=rig, client=client, said=rig.kestrel("orphans", "adopt", "--all", check=False))
+
+
+def test_batches_keep_the_order_of_their_ingests(story):
+    assert story.client.run("days", "days", 2, on_repeat="first").report["batches"] == DAYS
+
+
+@pytest.mark.parametrize(
+    ("dataset", "count"), {"wider": 2, "named": 2, "reversed": 1, "grown": 1, "signs": 1}.items()
+)
+def test_adoption_takes_just_what_an_ingest_would(story, dataset, count):
+    assert len(story.client.batches(dataset)) == count
+
+
+@pytest.mark.parametrize("job", ["deleted", "uncommitted"])
+def test_a_result_that_readers_did_not_have_is_left_to_the_operator(story, job):
+    assert job not in [each["id"] for each in story.client.jobs()]
+    assert any(line.startswith("Left") and f"job {job}" in line for line in story.said.stdout.splitlines())
+
+
+@pytest.mark.parametrize("dataset", ["gone", "held"])
+def test_no_ingest_is_acknowledged_in_a_folder_that_a_later_backup_would_delete(story, dataset):
+    rows = story.rig.points(20).append_column("amount", [np.arange(20, dtype=np.int32)])
+    with pytest.raises(ConflictError, match=f"`kestrel drop {dataset} b`"):
+        story.client.ingest(dataset, rows, batch="b", keep="amount")
+    story.client.drop(dataset, "b")
+    story.client.ingest(dataset, rows, batch="b", keep="amount")
+
+
+def test_a_job_from_the_backup_does_not_leave_out_a_later_batch_unasked(story):
+    with pytest.raises(ConflictError, match="came from a backup"):
+        story.client.run("wider", "stopped", 2)
+    assert len(story.client.run("wider", "stopped", 2, same_batches=True)) == 20
+
+
+def test_the_copy_of_a_batch_is_what_was_sent(story):
+    copy = story.rig.folder / "copy"
+    assert pq.read_table(copy).sort_by("id").to_pydict() == signed(story.rig).sort_by("id").to_pydict()
+    assert story.client.ingest("saved", copy, keep="card").id_type == "int32"
