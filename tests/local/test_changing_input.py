@@ -93,6 +93,10 @@ def test_the_command_never_names_the_wrong_card(folder, around_search, capsys, c
     assert not out.exists()
 
 
+def id_column_of(suffix: str) -> str:
+    return "card" if suffix == "parquet" else "id"
+
+
 @pytest.mark.parametrize("change", CHANGES)
 @pytest.mark.parametrize("moment", ["before", "after"])
 @pytest.mark.parametrize("suffix", ["parquet", "npy", "fbin", "fvecs"])
@@ -102,7 +106,7 @@ def test_a_change_of_any_input_fails_the_call(folder, around_search, change, mom
     around_search(**{moment: lambda: change(path)})
     given = {"points": VECTORS, "queries": folder} if are_queries else {"points": folder}
     with pytest.raises(errors.InputError, match=REFUSAL):
-        kestrel.knn(**given, id_column="card")
+        kestrel.knn(**given, id_column=id_column_of(suffix))
 
 
 def test_a_link_that_points_elsewhere_only_during_the_search_is_noticed(folder, around_search):
@@ -139,7 +143,7 @@ def test_a_write_through_an_open_memory_map_never_names_the_wrong_card(anywhere,
         mapped[:] = path.read_bytes()  # Its pages are now dirty.
         around_search(after=lambda: mapped.write(backwards.read_bytes()))
         with pytest.raises(errors.InputError, match=REFUSAL):
-            kestrel.knn(path, id_column="card")
+            kestrel.knn(path, id_column=id_column_of(suffix))
 
 
 @contextlib.contextmanager
@@ -158,11 +162,11 @@ def mapped_writer(path):
 @pytest.mark.parametrize("suffix", ["parquet", "npy", "fbin", "fvecs"])
 def test_a_write_through_a_memory_map_is_noticed_even_if_it_is_undone(anywhere, around_search, suffix):
     with mapped_writer(anywhere / f"cards.{suffix}") as rewrite:
-        kestrel.knn(anywhere, id_column="card")  # An open map alone is no reason to refuse.
+        kestrel.knn(anywhere, id_column=id_column_of(suffix))  # An open map alone is no reason to refuse.
         rewrite(1)
         around_search(lambda: rewrite(-1), lambda: rewrite(1))
         with pytest.raises(errors.InputError, match=REFUSAL):
-            kestrel.knn(anywhere, id_column="card")
+            kestrel.knn(anywhere, id_column=id_column_of(suffix))
 
 
 @pytest.mark.parametrize("order", ["C", "F"])

@@ -1,5 +1,8 @@
 """A file that is read from a converted copy must hold still, as any other must."""
 
+import mmap
+import tempfile
+
 import pytest
 from kestrel.errors import InputError
 from kestrel.io import inputs
@@ -13,3 +16,15 @@ def test_a_change_after_the_conversion_is_noticed(tmp_path, change):
         change(path)
         with pytest.raises(InputError, match="was changed"):
             source.points.check_unchanged()
+
+
+def test_a_write_through_a_map_is_noticed():
+    """On a tmpfs, only the first write to a mapped page changes the file's times."""
+    with tempfile.NamedTemporaryFile(dir="/dev/shm", suffix=".csv", buffering=0) as file:
+        file.write(b"x,y\n1,2\n3,4\n")
+        with mmap.mmap(file.fileno(), 0) as mapped:
+            mapped[4:5] = b"5"
+            with inputs.opened(file.name) as source:
+                mapped[4:5] = b"6"
+                with pytest.raises(InputError, match="was changed"):
+                    source.points.check_unchanged()

@@ -1,5 +1,9 @@
 """A list of rows whose values have names is a table."""
 
+import collections
+import contextlib
+import sqlite3
+
 import kestrel
 import numpy as np
 import pandas as pd
@@ -8,7 +12,19 @@ from kestrel.errors import InputError
 
 FRAME = pd.DataFrame(np.random.default_rng(0).normal(size=(60, 3)), columns=["amount", "hour", "age"])
 TURNED = FRAME[["age", "amount", "hour"]]
+
+
+def from_sqlite(frame):
+    with contextlib.closing(sqlite3.connect(":memory:")) as database:
+        frame.to_sql("feed", database, index=False)
+        database.row_factory = sqlite3.Row
+        return database.execute("select * from feed").fetchall()
+
+
 ROWS = {
+    "sqlite": from_sqlite,
+    "deque": lambda frame: collections.deque(frame.itertuples(index=False)),
+    "records": lambda frame: list(frame.to_records(index=False)),
     "series": lambda frame: [row for _, row in frame.iterrows()],
     "namedtuples": lambda frame: list(frame.itertuples(index=False)),
     "dicts": lambda frame: tuple(frame.to_dict("records")),

@@ -67,6 +67,10 @@ pub enum Problem {
     NullVector(u64),
     #[error("row {0} is a sparse vector of Spark ML; convert the column with vector_to_array")]
     SparseVector(u64),
+    #[error("has tensors with permuted axes; make them from np.ascontiguousarray of the array")]
+    PermutedTensors,
+    #[error("is several Parquet files joined end to end; give each as a file of its own")]
+    Joined,
     #[error("has ids of 2^63 or more, and {0} has negative ones; no type holds both, so cast them to one")]
     MixedSigns(String),
     #[error("row {row} (id {id}) holds {value}; drop the row or replace the value with a finite one")]

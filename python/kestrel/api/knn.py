@@ -21,6 +21,7 @@ from kestrel.core.options import JobOptions, whole_number
 from kestrel.errors import InputError
 from kestrel.io import inputs
 from kestrel.io.kept import joinable, types_of
+from kestrel.io.source import refuse_unused_option
 from kestrel.results.neighbors import Neighbors, gather
 from kestrel.runtime import local
 
@@ -116,10 +117,12 @@ def knn(
         if queries is None:
             base = opened(points, ids, keep=keep)
             kept = base.kept
+            refuse_unused_option(base)
         else:
             asked = opened(queries, query_ids, keep=keep)
             # A column that the queries keep is none of their features, and so none of the points' either.
             base = opened(points, ids, leave_out=keep if asked.features else ())
+            refuse_unused_option(base, asked)
             if scoring := query_scores.scoring(scores):
                 index = Index.of_source(base, threads)
                 found = index.search_rows(index.queries_of(asked), k, scoring, progress)

@@ -6,7 +6,6 @@ from collections.abc import Sequence
 
 from kestrel.core import units
 from kestrel.core.options import JobOptions, whole_number
-from kestrel.io.columns import NO_IDS
 from kestrel.io.lake import store
 from kestrel.io.source import Reading
 from kestrel.ray.job import run_job
@@ -68,7 +67,6 @@ def knn_on_ray(
     FolderResult
         It has `report`, `files`, `to_arrow()` and `outliers(top)`.
     """
-    vector_column = vector_column if isinstance(vector_column, str) else ",".join(vector_column)
     memory = units.parse_bytes(memory) if isinstance(memory, str) else memory
     counts = {"workers": workers, "threads": threads, "memory": memory}
     workers, threads, memory = (None if n is None else whole_number(name, n) for name, n in counts.items())
@@ -78,7 +76,7 @@ def knn_on_ray(
         JobOptions(k, regions, max_replication, scores=scores),
         address=address,
         resources=Resources(workers, threads, memory, float(wait_seconds), scratch),
-        reading=Reading(NO_IDS if id_column is None else id_column, vector_column, round_float64, metric),
+        reading=Reading.of(id_column, vector_column, round_float64, metric),
         queries=_listed(queries or []),
         keep=[keep] if isinstance(keep, str) else keep,
     )

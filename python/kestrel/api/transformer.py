@@ -16,7 +16,7 @@ except ModuleNotFoundError as error:
 from kestrel import _native
 from kestrel.core.options import METRICS
 from kestrel.errors import InputError
-from kestrel.io import columns, inputs, named_rows
+from kestrel.io import columns, frames, inputs
 from kestrel.io.vectors import dense
 from kestrel.runtime import local
 
@@ -89,9 +89,9 @@ class KNeighborsTransformer(ClassNamePrefixFeaturesOutMixin, TransformerMixin, B
         _check_count(self.n_neighbors)
         if self.metric not in METRICS:
             raise InputError(f"metric is {self.metric!r}: choose {' or '.join(METRICS)}")
-        X = named_rows.as_table(X)
+        X = _with_columns(X)
         _refuse_ids(X)
-        self._fit_X = self._validated(X, copy=True)
+        self._fit_X, self._labels = self._validated(X, copy=True), _labels(X)
         self.effective_metric_ = self.metric
         self._build_index()
         self.n_samples_fit_ = self._n_features_out = len(self._fit_X)
@@ -145,7 +145,13 @@ class KNeighborsTransformer(ClassNamePrefixFeaturesOutMixin, TransformerMixin, B
         check_is_fitted(self)
         if X is None:
             return self._fit_X, None
-        matrix = self._validated(named_rows.as_table(X), reset=False)
+        matrix = self._validated(X := _with_columns(X), reset=False)
+        # scikit-learn compares only labels that are strings, and only in the kinds of table that it knows.
+        labels = _labels(X)
+        if (
+            ordered := columns.in_order_of(getattr(self, "_labels", ()), labels, "the fitted data", "X")
+        ) != labels:
+            matrix = matrix[:, list(map(labels.index, ordered))]
         return matrix, self._input(matrix)
 
     def _nearest(self, X, n_neighbors: int, with_self: bool = False) -> tuple[np.ndarray, np.ndarray]:
@@ -178,9 +184,11 @@ class KNeighborsTransformer(ClassNamePrefixFeaturesOutMixin, TransformerMixin, B
     def _validated(self, X, **options: bool) -> np.ndarray:
         """`X` as a matrix of its own type, so that an integer which float64 would change is seen, and refused."""
         X = dense(X) if sparse.issparse(X) else X
+        X = X.sparse.to_dense() if hasattr(getattr(X, "sparse", None), "to_dense") else X
         matrix = validate_data(self, X, dtype="numeric", **options)
+        inputs.refuse_changed(X, matrix, self.round_float64)
         # A frame of mixed types has become float64 by now, so its columns of integers are checked by themselves.
-        for name, dtype in _typed_columns(X):
+        for name, dtype in frames.typed_columns(X):
             if "int64" in str(dtype).lower():
                 inputs.to_arrays(np.asarray(X[name]).reshape(len(matrix), -1), may_round=self.round_float64)
         return matrix
@@ -216,16 +224,18 @@ class KNeighborsTransformer(ClassNamePrefixFeaturesOutMixin, TransformerMixin, B
         return tags
 
 
-def _typed_columns(X) -> list[tuple]:
-    """The name and the type of each column of a frame or an Arrow table."""
-    if hasattr(X, "column_names"):
-        return [(field.name, field.type) for field in X.schema]
-    return list(zip(getattr(X, "columns", ()), getattr(X, "dtypes", ()), strict=False))
+def _with_columns(X):
+    """`X`, or a table of it if its rows have names."""
+    return X if (table := frames.of_rows(X)) is None else table
+
+
+def _labels(X) -> tuple[str, ...]:
+    return tuple(str(label) for label, _ in frames.typed_columns(X))
 
 
 def _refuse_ids(X) -> None:
     """Floats under a name such as `card_id` pass, since an encoder earlier in a pipeline leaves its columns' names."""
-    typed = [(str(name), dtype) for name, dtype in _typed_columns(X)]
+    typed = [(str(name), dtype) for name, dtype in frames.typed_columns(X)]
     floats = {name for name, dtype in typed if "int" not in str(dtype).lower()}
     names = [
         name

@@ -141,6 +141,7 @@ def _in_this_process(arguments) -> dict:
     from kestrel.errors import InputError
     from kestrel.io import staging
     from kestrel.io.lake import copies
+    from kestrel.io.source import refuse_unused_option
     from kestrel.runtime import local
 
     if given := [name for name in ("workers", "wait", "scratch") if getattr(arguments, name) is not None]:
@@ -167,6 +168,7 @@ def _in_this_process(arguments) -> dict:
     ):
         base = shared.open_input(arguments, paths, keep)
         asked = shared.open_input(arguments, query_paths, arguments.keep) if query_paths else None
+        refuse_unused_option(base, asked)
         if arguments.radius is not None:
             from kestrel.cli.radius import write_pairs
 

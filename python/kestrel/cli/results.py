@@ -114,7 +114,9 @@ def _verify_folder(arguments, effort, show):
     (*paths, result), columns = arguments.what, (arguments.id_column, arguments.vector_column)
     with (
         copies.of_result(result) as out,
-        copies.of_inputs(paths, columns, [] if arguments.queries else kept_names(out)) as inputs,
+        copies.of_inputs(
+            paths, columns, [] if arguments.queries else kept_names(out), kept_names(out)
+        ) as inputs,
         copies.of_inputs(arguments.queries or [], columns, kept_names(out)) as queries,
     ):
         return check_folder(inputs, out, arguments.k, effort, columns, queries, arguments.trusted_order, show)

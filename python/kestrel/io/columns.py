@@ -11,8 +11,8 @@ if TYPE_CHECKING:
 
 #: The `id_column` that asks for the rows to be numbered, even if a column is called `id`.
 NO_IDS = "none"
-#: Rows are numbered if a table lacks an `id_column` of these. Any other must exist. The engine's reader knows them too.
-OPTIONAL_IDS = ("id", NO_IDS)
+#: Ends the name under which a converted file has a kept column's own values, if the column is also a rounded feature.
+UNROUNDED = " (as written)"
 #: Tells a column that was made of a pandas index from one that only shares the index's name.
 MADE_INDEX = {b"kestrel": b"index"}
 #: The names that pandas, Polars, Dask and R make up for an index that was saved without one.
@@ -64,18 +64,35 @@ def find(name: str, among: Iterable[str], owner: str, asked: Iterable[str] = ())
     return found[0] if found else name
 
 
-def named(vector_column: str | Sequence[str | int]) -> list[str]:
+def of_ids(id_column: str, among: Iterable[str], owner: str, asked: Iterable[str] = ()) -> str | None:
+    """The spelling of the column of ids, or None if the rows are to be numbered. One that was `asked` for as a feature is not it.
+
+    A name that the user chose is returned even if `owner` lacks it, for its reader to refuse.
+    """
+    if id_column == NO_IDS:
+        return None
+    own = find(id_column, among := list(among), owner, asked)
+    return own if own in among or id_column != "id" else None
+
+
+def of_kept(name: str, among: Sequence[str], owner: str) -> str:
+    """The spelling of the column that has the values to keep under `name`."""
+    own = find(name, among, owner)
+    return own + UNROUNDED if own + UNROUNDED in among else own
+
+
+def named(vector_column: str | int | Sequence[str | int]) -> list[str]:
     """The names in a `vector_column`."""
+    if not isinstance(vector_column, Iterable):
+        return [str(vector_column)]
     return vector_column.split(",") if isinstance(vector_column, str) else list(map(str, vector_column))
 
 
-def holds_vectors(field: "pa.Field") -> bool:
-    """Whether this is the column that the default `vector_column` stands for."""
-    return field.name == "vector" or (fold(field.name) == "vector" and _is_nested(field.type))
-
-
 def of_vectors(
-    schema: "pa.Schema", id_column: str, vector_column: str | Sequence[str | int], kept: Sequence[str] = ()
+    schema: "pa.Schema",
+    id_column: str | None,
+    vector_column: str | Sequence[str | int],
+    kept: Sequence[str] = (),
 ) -> str | list[str]:
     """A table's name for its column of lists, or else its names for the features. Those `kept` are none unless they are named."""
     import pyarrow as pa
@@ -84,7 +101,7 @@ def of_vectors(
     if isinstance(vector_column, str) and vector_column in types:
         return vector_column
     asked = named(vector_column)
-    names = [find(name, own, "the input", [*asked, id_column]) for name in asked]
+    names = [find(name, own, "the input", [*asked, id_column or ""]) for name in asked]
     if len(names) == 1 and names[0] in types and _is_nested(types[names[0]]):
         return names[0]
     if vector_column != "vector":
@@ -134,7 +151,7 @@ def in_order_of(known: Sequence[str], own: Sequence[str], knower: str, owner: st
     if not known or not own or tuple(known) == tuple(own):
         return tuple(own)
     ordered = tuple(find(name, own, owner, known) for name in known)
-    if sorted(ordered) == sorted(own):
+    if sorted(ordered) == sorted(own) == sorted(set(own)):
         return ordered
     absent = [name for name, found in zip(known, ordered, strict=True) if found not in own]
     extra = [name for name in own if name not in ordered]

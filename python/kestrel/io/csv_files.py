@@ -1,181 +1,183 @@
-"""Reads a CSV file as typed batches. Arrow splits the text, and every cell is then converted by its column's role.
+"""Gives the cells of CSV files their types, by each column's role.
 
-Arrow's own guesses at types would round a feature twice, and would change a card's number or a key such as 007.
+A library's guesses at types would round a feature twice, and would change a card's number or a key such as 007.
 """
 
 import bisect
 import contextlib
-import csv
-import functools
 import re
-from collections.abc import Generator, Iterator, Sequence
+from collections.abc import Iterator, Sequence
+from decimal import Decimal
 
 import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
-import pyarrow.csv
 from numpy.typing import NDArray
 
 from kestrel.errors import InputError
+from kestrel.io import csv_text
 
-#: In the order in which a header is searched for them. A comma is the likeliest to be part of a name.
-_SEPARATORS = "\t;,|"
-_BLOCK_BYTES = 16 << 20
 _INTEGER = r"^(0|-?[1-9]\d*)$"
-_NUMBER = r"^[-+]?(\d+\.?\d*|\.\d+)([eE][-+]?\d+)?$"
+_NUMBER = r"^[-+]?(\d+[.,]?\d*|[.,]\d+)([eE][-+]?\d+)?$"
 #: A number that is surely an amount: it has no zero in front, and no more whole digits than float64 holds.
-_AMOUNT = r"^-?(0|[1-9]\d{0,14})(\.\d+)?([eE][-+]\d+)?$"
-_WITH_COMMA = r"^[-+]?\d*,\d+([eE][-+]?\d+)?$"
-_MAYBE_THOUSANDS = r"^[-+]?[1-9]\d{0,2},\d{3}$"
+_AMOUNT = r"^-?(0|[1-9]\d{0,14})(\.\d+)?([eE][-+]\d{1,3})?$"
+#: Its mark may be a decimal one, or may separate thousands.
+_AMBIGUOUS = r"^[-+]?[1-9]\d{0,2}[.,]\d{3}$"
 _TOTAL = re.compile(r"(grand )?(total|sum)s?:?", re.IGNORECASE)
 
 
 class CsvFile:
-    """A file of UTF-8 whose first line names its columns."""
+    """The cells of one file."""
 
-    def __init__(self, path: str) -> None:
+    def __init__(self, path: str, lines: Iterator[str]) -> None:
         self._path = path
-        with self._blaming_the_file(), open(path, encoding="utf-8-sig", newline="") as file:
-            line = file.readline()
-            headers = {each: next(csv.reader([line], delimiter=each), []) for each in _SEPARATORS}
-        self._separator = max(headers, key=lambda each: len(headers[each]))
-        self._names = [name.strip() for name in headers[self._separator]]
-        if _all_match(
-            pa.array([name.replace(",", ".") for name in self._names if name], pa.string()), _NUMBER
-        ):
-            raise InputError(f"{path} has no names in its first line; begin it with a name for each column")
-        with contextlib.closing(self._cells(range(len(self._names)))) as blocks:
-            _, first = next(blocks, (None, []))
-        if not first:
-            raise InputError(f"{path} has no rows; give at least one point")
-        self._has_decimal_commas = any(map(_proves_decimal_comma, first))
-        #: The columns, with the types that their first rows suggest. Spreadsheets leave some without names or values.
+        self._separator, self._cells, self._lines = csv_text.split(path, lines)
+        #: The columns, with types that serve only to choose their roles. Spreadsheets leave some without names or values.
         self.schema = pa.schema(
-            (name, self._first_type(cells))
-            for name, cells in zip(self._names, first, strict=True)
+            (name, _rough_type(cells))
+            for name, cells in zip(self._cells.column_names, self._cells.columns, strict=True)
             if name or cells.null_count < len(cells)
         )
+        self._is_row = np.zeros(len(self._cells), bool)
+        for cells in self._cells.columns:
+            self._is_row |= np.asarray(cells.is_valid(), bool)
+        #: Words the first feature that `batches` found missing, and gave as null.
+        self.fault = ""
 
-    def batches(self, vectors: Sequence[str], others: Sequence[str]) -> Iterator[pa.RecordBatch]:
-        """The columns of `vectors` as float32 or lists of it, and the `others` in types that keep their values."""
-        types, names = [self._lossless_type(name) for name in others], [*vectors, *others]
-        for rows, block in self._cells(list(map(self._names.index, names))):
-            floats = [self._floats(name, rows, cells) for name, cells in zip(vectors, block, strict=False)]
-            rest = [
-                (self._with_points(cells) if kind == pa.float64() else cells).cast(kind)
-                for cells, kind in zip(block[len(vectors) :], types, strict=True)
-            ]
-            yield pa.record_batch(floats + rest, names)
+    def is_empty(self) -> bool:
+        """Whether no row has a value."""
+        return not self._is_row.any()
 
-    def _cells(self, columns: Sequence[int]) -> Generator[tuple[NDArray[np.intp], list[pa.Array]]]:
-        """Blocks of rows that are not blank: their numbers in a spreadsheet, and their trimmed cells. An empty cell is null."""
-        numbers, row = list(map(str, range(len(self._names)))), 2
-        blank_before: list[int] = []
-        last_label = ""
-
-        def skip_if_blank(line: pyarrow.csv.InvalidRow) -> str:
-            blank_before.append(line.number - len(blank_before))
-            return "error" if line.text.strip() else "skip"
-
-        reading = pyarrow.csv.ReadOptions(
-            use_threads=False, block_size=_BLOCK_BYTES, skip_rows=1, column_names=numbers
-        )
-        parsing = pyarrow.csv.ParseOptions(
-            delimiter=self._separator,
-            newlines_in_values=True,
-            ignore_empty_lines=False,
-            invalid_row_handler=skip_if_blank,
-        )
-        as_text = pyarrow.csv.ConvertOptions(column_types=dict.fromkeys(numbers, pa.string()))
-        with self._blaming_the_file(), pyarrow.csv.open_csv(self._path, reading, parsing, as_text) as reader:
-            for batch in reader:
-                cells = [pc.utf8_trim_whitespace(column) for column in batch.columns]
-                are_filled = [pc.not_equal(column, "") for column in cells]
-                is_row = functools.reduce(pc.or_, are_filled)
-                if len(rows := row + np.flatnonzero(is_row)):
-                    last_label = cells[0][rows[-1] - row].as_py()
-                    rows += np.searchsorted(blank_before, rows, "right")
-                    yield rows, [pc.if_else(are_filled[at], cells[at], None).filter(is_row) for at in columns]
-                row += len(batch)
-        if _TOTAL.fullmatch(last_label):
+    def choose(self, vectors: Sequence[str], has_ids: bool) -> None:
+        """Settles how the features are written. Raises `InputError` for a row that may or may not be a point."""
+        self._proven = self._proven_mark(vectors)
+        self._mark = self._proven or self._usual_mark(vectors)
+        is_row, count = self._is_row, int(self._is_row.sum())
+        if not has_ids and not is_row[:count].all():
             raise InputError(
-                f"{self._path} ends with a row called {last_label!r}; remove it, or if it is a point, move it up"
+                f"{self._path}: line {self._lines[is_row.argmin()]} has no values, and leaving it out would "
+                "renumber the rows below; remove it and any titles, fill it in, or add a column of ids"
+            )
+        if count and _TOTAL.fullmatch(label := self._cells[0][np.flatnonzero(is_row)[-1]].as_py() or ""):
+            raise InputError(
+                f"{self._path} ends with a row called {label!r}; remove it, or if it is a point, move it up"
             )
 
-    def _first_type(self, cells: pa.Array) -> pa.DataType:
-        if _all_match(cells, _INTEGER):
-            return pa.int64()
-        if _all_match(cells, r"^\["):
-            return pa.list_(pa.float32())
-        return pa.float64() if _all_match(self._with_points(cells), _NUMBER) else pa.string()
+    def batches(self, vectors: Sequence[str], others: pa.Schema) -> Iterator[list[pa.Array]]:
+        """The columns of `vectors` as float32 or lists of it, and then the `others` in their types."""
+        marks, start = (
+            {field.name: self._own_mark(field.name) for field in others if field.type == pa.float64()},
+            0,
+        )
+        for block in self._cells.to_batches():
+            rows = start + np.flatnonzero(self._is_row[start : start + len(block)])
+            cells, start = block.take(rows - start), start + len(block)
+            yield [self._floats(name, rows, cells[name]) for name in vectors] + [
+                pa.nulls(len(rows))
+                if field.type == pa.null()
+                else _with_points(cells[field.name], marks.get(field.name, ".")).cast(field.type)
+                for field in others
+            ]
 
-    def _lossless_type(self, name: str) -> pa.DataType:
-        """Reads the whole column, since its last row may be the first that is no number."""
-        patterns = {pa.int64(): _INTEGER, pa.uint64(): _INTEGER, pa.float64(): _AMOUNT}
-        for _, (cells,) in self._cells([self._names.index(name)]):
-            numbers = self._with_points(cells)
-            patterns = {
-                kind: pattern
-                for kind, pattern in patterns.items()
-                if _all_match(numbers, pattern) and _can_cast(numbers, kind)
-            }
-            if not patterns:
-                return pa.string()
-        return next(iter(patterns))
+    def numbers(self, name: str) -> list[pa.Array]:
+        """The cells of a column of ids or kept values, with decimal points."""
+        return list(_with_points(self._cells[name], self._own_mark(name)).chunks)
+
+    def _own_mark(self, name: str) -> str:
+        own = "." if self._separator == "," else self._proven_mark([name])
+        return self._proven or own or self._usual_mark([name])
+
+    def _proven_mark(self, names: Sequence[str]) -> str:
+        """The decimal mark of the first of these columns' values that can mean only one thing, as 1,5 can and 1,500 cannot."""
+        for cells in (chunk for name in names for chunk in self._cells[name].chunks):
+            marked = cells.filter(pc.match_substring_regex(cells, r"^[-+]?\d*[.,]\d*([eE][-+]?\d+)?$"))
+            if len(proofs := marked.filter(pc.invert(pc.match_substring_regex(marked, _AMBIGUOUS)))):
+                return "," if "," in proofs[0].as_py() else "."
+        return ""
+
+    def _usual_mark(self, names: Sequence[str]) -> str:
+        """A point, unless 1.250 may be over a thousand: among semicolons, or without commas between cells, beside 990."""
+        has_whole = (
+            pc.any(pc.match_substring_regex(self._cells[name], _INTEGER)).as_py()
+            and not _all_match(self._cells[name], _INTEGER)
+            for name in names
+        )
+        return "." if self._separator == "," or (self._separator != ";" and not any(has_whole)) else ""
 
     def _floats(self, name: str, rows: NDArray[np.intp], cells: pa.Array) -> pa.Array:
-        values, kind = self._with_points(cells), pa.float32()
+        def fault(at: int) -> str:
+            found = repr(cells[at].as_py()[:40]) if cells[at].is_valid else "nothing"
+            remedy = "mend it, remove any titles and notes, or name the features in --vector-column"
+            if re.search(r"\d[.,]\d{3}\b|\d,\d", found):
+                remedy = "write it with no separator of thousands, and with the decimal mark that other values show"
+            return (
+                f"{self._path}: line {self._lines[rows[at]]} has {found} under {name!r}, "
+                f"where a plain number is needed; {remedy}"
+            )
+
+        values, kind = _with_points(cells, self._mark), pa.float32()
         if pa.types.is_list(self.schema.field(name).type):
-            spaced = pc.utf8_trim(pc.replace_substring(cells, ",", " "), "[] ")
-            values, kind = pc.utf8_split_whitespace(spaced), pa.list_(kind)
-        if not values.null_count:
-            with contextlib.suppress(pa.ArrowInvalid):
-                return values.cast(kind)
-        is_faulty = lambda end: bool(values[: end + 1].null_count) or not _can_cast(values[: end + 1], kind)
-        at = bisect.bisect_left(range(len(values)), True, key=is_faulty)
-        found = repr(cells[at].as_py()[:40]) if cells[at].is_valid else "nothing"
-        remedy = (
-            "name the features in --vector-column"
-            if len(self.schema) > 1
-            else "remove any titles above the names"
+            values, kind = _items(cells), pa.list_(kind)
+        elif _cast(values, kind) is None:
+            values = pc.if_else(pc.match_substring_regex(cells, csv_text.MISSING), None, values)
+        if (floats := _cast(values, kind)) is None:
+            is_faulty = lambda end: _cast(values[: end + 1], kind) is None
+            raise InputError(fault(bisect.bisect_left(range(len(values)), True, key=is_faulty)))
+        if floats.null_count:
+            self.fault = self.fault or fault(floats.is_null().index(True).as_py())
+        return floats
+
+
+def lossless_type(numbers: list[pa.Array], holds_ids: bool) -> pa.DataType:
+    """The type that changes none of these cells, which are one column's in all files of an input."""
+    cells = pa.chunked_array(numbers, pa.string())
+    if cells.null_count == len(cells):
+        return pa.int64() if holds_ids else pa.null()
+    if _all_match(cells, _INTEGER):
+        return next(
+            (kind for kind in (pa.int64(), pa.uint64()) if _cast(cells, kind) is not None), pa.string()
         )
-        raise InputError(
-            f"{self._path}: line {rows[at]} has {found} under {name!r}, where a plain number is needed; "
-            f"mend it, or {remedy}"
-        )
-
-    def _with_points(self, cells: pa.Array) -> pa.Array:
-        """Beside decimal commas, a point may separate thousands, so it is made into something that no number has."""
-        if not self._has_decimal_commas:
-            return cells
-        return pc.replace_substring(pc.replace_substring(cells, ".", "'"), ",", ".")
-
-    @contextlib.contextmanager
-    def _blaming_the_file(self) -> Iterator[None]:
-        try:
-            yield
-        except UnicodeDecodeError:
-            raise InputError(f"{self._path} is not UTF-8; save it as CSV in UTF-8") from None
-        except (pa.ArrowInvalid, csv.Error) as error:
-            raise InputError(
-                f"{self._path} is not a table under one line of names ({' '.join(str(error).split())[:160]}); "
-                "remove any titles and notes, and save it as CSV in UTF-8"
-            ) from None
+    if not _all_match(cells, _AMOUNT):
+        return pa.string()
+    if holds_ids:  # The engine then refuses ids such as 4.1E+15, which a spreadsheet has rounded.
+        return pa.float64()
+    texts = cells.cast(pa.large_string()).unique().drop_null()
+    # Codes such as 1.1 and 1.10 must stay apart. Any number of up to 15 digits survives float64.
+    are_apart = len(texts.cast(pa.float64()).unique()) == len(texts)
+    long = map(str, texts.filter(pc.match_substring_regex(texts, r".{17}|[eE]")))
+    is_exact = are_apart and all(Decimal(text) == Decimal(repr(float(text))) for text in long)
+    return pa.float64() if is_exact else pa.string()
 
 
-def _all_match(cells: pa.Array, pattern: str) -> bool:
-    return pc.all(pc.match_substring_regex(cells, pattern), min_count=0).as_py()
+def _rough_type(cells: pa.ChunkedArray) -> pa.DataType:
+    kinds = {_INTEGER: pa.int64(), r"^\[": pa.list_(pa.float32()), _NUMBER: pa.float64()}
+    return next((kind for pattern, kind in kinds.items() if _all_match(cells, pattern)), pa.string())
 
 
-def _can_cast(cells: pa.Array, kind: pa.DataType) -> bool:
-    try:
-        cells.cast(kind)
-    except pa.ArrowInvalid:
-        return False
-    return True
+def _with_points(cells: pa.Array, mark: str) -> pa.Array:
+    """Numbers with the decimal `mark` as Arrow reads them. What may separate thousands becomes a sign that no number has."""
+    if mark == ".":
+        return cells
+    return pc.replace_substring(pc.replace_substring(cells, ".", "'"), ",", "." if mark else "'")
 
 
-def _proves_decimal_comma(cells: pa.Array) -> bool:
-    """1,5 does, but 1,500 may as well be fifteen hundred."""
-    cells = cells.filter(pc.match_substring(cells, ","))
-    return not _all_match(cells.filter(pc.match_substring_regex(cells, _WITH_COMMA)), _MAYBE_THOUSANDS)
+def _items(cells: pa.Array) -> pa.Array:
+    """The items of vectors such as `[1.5, 2]` or `[1.5 2]`. Other cells keep their bracket, and so are no numbers."""
+    # In `[1,5 2]` the space separates the items, so the comma is part of one.
+    has_inner_comma = pc.and_(
+        *(pc.match_substring_regex(cells, each) for each in (r"\d,\d", r"[\d.,]\s+[-+.\d]"))
+    )
+    is_plain = pc.and_not(pc.ends_with(cells, "]"), has_inner_comma)
+    has_gap = pc.match_substring_regex(cells, r"[\[,]\s*,")
+    spaced = pc.utf8_trim(pc.replace_substring(cells, ",", " "), "[] \r\n")
+    return pc.utf8_split_whitespace(pc.if_else(pc.and_not(is_plain, has_gap), spaced, cells))
+
+
+def _all_match(cells: pa.ChunkedArray, pattern: str) -> bool:
+    return not any(pc.match_substring_regex(chunk, pattern).false_count for chunk in cells.chunks)
+
+
+def _cast(cells: pa.Array, kind: pa.DataType) -> pa.Array | None:
+    with contextlib.suppress(pa.ArrowInvalid):
+        return cells.cast(kind)
+    return None

@@ -1,14 +1,16 @@
 """Points from files, NumPy arrays or Arrow tables, as the engine's `Input`."""
 
 import contextlib
+import functools
+import numbers
 import os
-from collections.abc import Iterator
+from collections.abc import Iterator, Mapping
 
 import numpy as np
 
 from kestrel._native import Input
 from kestrel.errors import InputError
-from kestrel.io import columns, named_rows
+from kestrel.io import columns, frames
 from kestrel.io.lake import copies
 from kestrel.io.source import Reading, Source, keeps_any, open_files
 from kestrel.io.vectors import as_lists, dense
@@ -34,99 +36,91 @@ def opened(
     `keep` names columns of files or of a table. Beside a matrix, it is a table or a mapping of the columns themselves.
     `leave_out` names further columns that are no features, if a table has them.
     """
-    id_column = columns.NO_IDS if id_column is None else id_column
-    leave_out = [leave_out] if isinstance(leave_out, str) else leave_out
-    keep = [keep] if isinstance(keep, str) else keep
+    vector_column = vector_column if isinstance(vector_column, str) else columns.named(vector_column)
+    reading = Reading.of(id_column, vector_column, round_float64, metric)
+    leave_out = _names(leave_out)
     paths = [points] if isinstance(points, str | os.PathLike) else points
     if isinstance(paths, list | tuple) and paths and all(isinstance(p, str | os.PathLike) for p in paths):
         if ids is not None:
             raise InputError("files carry their own ids; leave `ids` out")
-        reading = Reading(id_column, _joined(vector_column), round_float64, metric)
+        keep = _names(keep)
         with copies.of_inputs(paths, reading[:2], keep, leave_out) as local_paths:
             if len(local_paths) > len(paths):  # A glob or a bucket's folder has been listed.
                 reading = reading._replace(trusted_order="none")
             yield open_files(local_paths, reading, keep)
         return
-    options = {"id_column": id_column, "vector_column": vector_column}
-    yield _in_memory(
-        points, ids, keep, options | {"round_float64": round_float64, "metric": metric}, leave_out
-    )
 
+    @functools.cache
+    def named() -> set[str]:
+        return set(map(columns.fold, [*reading[:2], *columns.named(vector_column), *_names(keep)]))
 
-def _in_memory(points, ids, keep, options: dict, leave_out=()) -> Source:
-    """`options` are the keywords of `from_memory`."""
-    id_column, vector_column = options["id_column"], options["vector_column"]
-    if isinstance(points, np.ndarray) and points.dtype.names and points.ndim == 1:
-        points = _table_of_fields(points)
-    points = named_rows.as_table(points)
+    def is_used(name: str) -> bool:
+        return columns.fold(name) in named() or (are_all_features and name not in leave_out)
 
-    def matrix() -> np.ndarray:
-        return to_arrays(points, ids, id_column, vector_column, options["round_float64"])[0]
-
-    if not _is_arrow(points) and isinstance(keep, list | tuple):
-        if keep:
-            raise InputError("a matrix has no columns to name; give `keep` as a table, or a dict of arrays")
-        return Source(from_memory(points, ids, **options), matrix=matrix)
-    import pyarrow as pa
-
-    from kestrel.io.kept import KeptColumns, is_key
-
-    is_numbered = has_key = False
-    given_ids, features = ids, ()
-    has_own_ids = ids is None and _is_arrow(points)
-    is_series = has_own_ids and hasattr(points, "iloc") and points.ndim == 1
-    if _is_arrow(points):
-        table = points = _table(points, _joined(vector_column))
-        own_id = _own_id(table, id_column, vector_column)
-        if ids is None:
-            has_key = table.column_names.count(own_id) == 1 and is_key(table[own_id].type)
-            is_numbered = has_key or not (own_id in table.column_names or _lost_index(table, id_column))
-            ids = np.arange(len(table), dtype=np.uint64) if has_key else None
-        if vector_column == "vector":
-            # Without that column, every one that is not kept is a feature.
-            others = {_find(table, name) for name in [*keep, *leave_out]} - {own_id}
-            others -= {field.name for field in table.schema if columns.holds_vectors(field)}
-            points = table.select([at for at, name in enumerate(table.column_names) if name not in others])
-        chosen = columns.of_vectors(points.schema, own_id, vector_column)
-        features = () if isinstance(chosen, str) else tuple(chosen)
+    are_all_features = vector_column == "vector" and "vector" not in dict(frames.typed_columns(points))
+    if (table := frames.as_table(points, reading.vector_column, is_used)) is None:
+        yield _of_matrix(points, ids, keep, reading)
     else:
-        table = _with_indexes(pa.table(keep)) if hasattr(keep, "iloc") else pa.table(keep)
-        keep, own_id = table.column_names, id_column
-    source = from_memory(points, ids, **options)
-    if not has_own_ids and id_column == "id" and "id" in keep and own_id in table.column_names:
-        _refuse_other_ids(source, table[own_id])
-    kept = (
-        KeptColumns.of_table(source, table, id_column, keep, has_key)
-        if has_key or keeps_any(keep, id_column)
-        else None
+        is_series = hasattr(points, "iloc") and points.ndim == 1
+        yield _of_table(table, ids, _names(keep), leave_out, reading, vector_column, is_series)
+
+
+def _names(given) -> list[str]:
+    """The names in a `keep` beside an input that has columns."""
+    if isinstance(given, Mapping) or hasattr(given, "iloc") or hasattr(given, "__arrow_c_stream__"):
+        raise InputError(
+            "`keep` holds values, but the input has columns; add the values to it, and give their names"
+        )
+    return [given] if isinstance(given, str) else columns.named(given)
+
+
+def _of_matrix(points, ids, keep, reading: Reading) -> Source:
+    source, kept = from_memory(points, ids, round_float64=reading.round_float64, metric=reading.metric), None
+    if not isinstance(keep, list | tuple) or keep:
+        table = frames.of_columns(keep)
+        kept = _kept(source, table, table.column_names, reading.id_column, has_key=False)
+    matrix = lambda: _float_matrix(points, reading.round_float64)
+    return Source(source, kept, matrix=matrix, unused_option=reading.column_option())
+
+
+def _of_table(table, ids, keep, leave_out, reading: Reading, vector_column, is_series: bool) -> Source:
+    from kestrel.io.kept import is_key
+
+    own_id, chosen = _roles(table, reading.id_column, vector_column, [*keep, *leave_out])
+    own = _ids(table, own_id, reading.id_column) if ids is None else None
+    has_key = own is not None and is_key(own.type)
+    is_numbered = has_key or (ids is None and own is None and not _lost_index(table, reading.id_column))
+    matrix = _matrix(table, chosen, reading.round_float64)
+    source = from_memory(
+        matrix,
+        ids if has_key or own is None else own,
+        round_float64=reading.round_float64,
+        metric=reading.metric,
     )
-    was_numbered = (is_series and not is_numbered) or (has_own_ids and own_id != id_column)
+    was_numbered = own is not None and ((is_series and not is_numbered) or own_id != reading.id_column)
+    return Source(
+        source,
+        _kept(source, table, keep, reading.id_column, has_key),
+        is_numbered,
+        lambda: was_numbered,
+        () if isinstance(chosen, str) else tuple(chosen),
+        lambda names: _of_table(table, ids, keep, (), reading, names, is_series),
+        matrix=lambda: matrix,
+    )
 
-    def with_features(names: tuple[str, ...]) -> Source:
-        return _in_memory(table, given_ids, keep, options | {"vector_column": names})
 
-    return Source(source, kept, is_numbered, lambda: was_numbered, features, with_features, matrix=matrix)
+def _kept(points: Input, table, keep: list[str], id_column: str, has_key: bool):
+    from kestrel.io.kept import KeptColumns
 
-
-def _joined(vector_column) -> str:
-    return vector_column if isinstance(vector_column, str) else ",".join(map(str, vector_column))
-
-
-def _table_of_fields(records: np.ndarray):
-    """A structured array as a table, in which a field of several values is a column of lists."""
-    import pyarrow as pa
-
-    def column(name: str):
-        _refuse_masked(records[name], repr(name))
-        values = np.ascontiguousarray(records[name], records[name].dtype.newbyteorder("="))
-        try:
-            if values.ndim == 2:
-                return pa.FixedSizeListArray.from_arrays(values.reshape(-1), values.shape[1])
-            return pa.array(values)
-        except pa.ArrowException:
-            raise InputError(f"field {name!r} is {records.dtype[name]}; cast it, or leave it out") from None
-
-    return pa.table({name: column(name) for name in records.dtype.names})
+    if (
+        not has_key
+        and id_column == "id"
+        and "id" in keep
+        and (own := columns.of_ids("id", table.column_names, "the input"))
+    ):
+        _refuse_other_ids(points, table[own])
+    is_needed = has_key or keeps_any(keep, id_column)
+    return KeptColumns.of_table(points, table, id_column, keep, has_key) if is_needed else None
 
 
 def _refuse_other_ids(points: Input, column) -> None:
@@ -137,25 +131,18 @@ def _refuse_other_ids(points: Input, column) -> None:
         )
 
 
-def _is_arrow(points) -> bool:
-    return hasattr(points, "__arrow_c_stream__") or hasattr(points, "__arrow_c_array__")
-
-
-def from_memory(
-    points, ids=None, *, id_column="id", vector_column="vector", round_float64=False, metric="euclidean"
-) -> Input:
+def from_memory(points, ids=None, *, round_float64=False, metric="euclidean") -> Input:
     """A contiguous float matrix is borrowed, and must not change while the input is in use. Without `ids`, a matrix's rows are numbered from 0."""
-    matrix, ids = to_arrays(points, ids, id_column, vector_column, round_float64)
+    matrix, ids = to_arrays(points, ids, round_float64)
     values = matrix.reshape(-1).view(np.uint8)
     return Input.from_memory(values, matrix.shape[1], matrix.dtype.name, ids, round_float64, metric)
 
 
-def to_arrays(
-    points, ids=None, id_column="id", vector_column="vector", may_round=False
-) -> tuple[np.ndarray, tuple | None]:
+def to_arrays(points, ids=None, may_round=False) -> tuple[np.ndarray, tuple | None]:
     """A matrix of floats or bytes, and any ids as uint64 together with the name of the type that they came in."""
-    if _is_arrow(points):
-        points, ids = _from_arrow(points, ids, id_column, vector_column, may_round)
+    if (table := frames.as_table(points, "vector")) is not None:
+        own_id, chosen = _roles(table, "id", "vector", ())
+        points, ids = _matrix(table, chosen, may_round), _ids(table, own_id, "id") if ids is None else ids
     matrix = _float_matrix(points, may_round)
     return matrix, None if ids is None else _typed_ids(ids, len(matrix))
 
@@ -179,17 +166,14 @@ def _float_matrix(points, may_round: bool) -> np.ndarray:
         matrix = matrix.astype(np.float32)
     if matrix.ndim != 2:
         raise InputError(f"the input has shape {matrix.shape}; give a matrix with one row for each point")
-    _refuse_masked(points, "value")
+    refuse_changed(points, matrix, may_round)
     if not len(matrix):
         raise InputError("the input has no rows; give at least one point")
     if matrix.dtype.kind in "iu" and (matrix.min(initial=0) < -(2**53) or matrix.max(initial=0) > 2**53):
         # By way of float64 these would be rounded twice.
         floats = matrix.astype(np.float32 if may_round else np.float64)
         if not may_round and (floats.astype(object) != matrix.astype(object)).any():
-            raise InputError(
-                f"the input holds {matrix.dtype} beyond 2^53 that even float64 would change; "
-                "subtract a common offset, cast it to float32, or allow rounding"
-            )
+            raise _too_wide(matrix.dtype.name)
         matrix = floats
     if matrix.dtype.kind not in "bfiu" or matrix.dtype.itemsize > 8:
         raise InputError(f"the input holds {matrix.dtype}; cast it to float32")
@@ -198,14 +182,22 @@ def _float_matrix(points, may_round: bool) -> np.ndarray:
     return np.ascontiguousarray(matrix, np.float32 if np.can_cast(matrix.dtype, np.float32) else np.float64)
 
 
-def _refuse_masked(values, what: str) -> None:
-    """NumPy's masked arrays hold some number in the place of each missing one, and `np.asarray` bares it."""
-    if isinstance(values, list | tuple) and any(isinstance(row, np.ma.MaskedArray) for row in values):
-        values = np.ma.array(values)
-    if isinstance(values, np.ma.MaskedArray) and np.ma.is_masked(values):
-        raise InputError(
-            f"row {np.argwhere(values.mask)[0, 0]} has a masked {what}; drop the row or fill it in"
-        )
+def refuse_changed(points, matrix: np.ndarray, may_round: bool) -> None:
+    """Raises `InputError` if NumPy, in making `matrix` of `points`, has bared a masked value or rounded an integer."""
+    frames.refuse_masked(points, "value")
+    if may_round or matrix.dtype != np.float64 or str(getattr(points, "dtype", "object")) != "object":
+        return
+    if (is_wide := np.abs(matrix) >= 2**53).any():
+        for value in np.asarray(points, object)[is_wide]:
+            if isinstance(value, numbers.Integral) and int(value) != float(value):
+                raise _too_wide("integers")
+
+
+def _too_wide(what: str) -> InputError:
+    return InputError(
+        f"the input holds {what} beyond 2^53 that even float64 would change; "
+        "subtract a common offset, cast it to float32, or allow rounding"
+    )
 
 
 def _name(value) -> str:
@@ -214,44 +206,13 @@ def _name(value) -> str:
 
 def _typed_ids(ids, rows: int) -> tuple[np.ndarray, str]:
     """The ids as the engine holds them, and the name of the type that they came in."""
+    if hasattr(ids, "is_null") and np.any(nulls := np.asarray(ids.is_null())):
+        raise InputError(f"row {_first(nulls)} has a null id; drop the row or give it an id")
     given, ids = ids, np.asarray(ids)
     if ids.dtype.kind not in "iu" or ids.shape != (rows,):
         raise InputError(f"the ids are {ids.dtype} of shape {ids.shape}; give {rows} integers, as uint64")
-    _refuse_masked(given, "id")
+    frames.refuse_masked(given, "id")
     return np.require(ids, np.uint64, ["C", "ALIGNED"]), ids.dtype.name
-
-
-def _table(source, vector_column: str):
-    import pyarrow as pa
-
-    try:
-        table = pa.table(source)
-    except pa.ArrowInvalid:
-        # A pandas series leaves its index out of its stream.
-        if hasattr(source, "iloc") and source.ndim == 1 and any(source.index.names):
-            return _with_indexes(pa.table(source.to_frame(vector_column)))
-        # A stream of anything but records is one column, such as a Polars series of arrays.
-        return pa.table(
-            {
-                vector_column: pa.chunked_array(
-                    source if hasattr(source, "__arrow_c_stream__") else [pa.array(source)]
-                )
-            }
-        )
-    return _with_indexes(table) if hasattr(source, "iloc") else table
-
-
-def _with_indexes(table):
-    """Makes a column of each named index that pandas has kept as a range, as it does itself of any other."""
-    import pyarrow as pa
-
-    from kestrel.io.lake.pinning import range_indexes
-
-    for name, values in range_indexes(table.schema).items():
-        if name not in table.column_names:
-            field = pa.field(name, pa.int64(), metadata=columns.MADE_INDEX)
-            table = table.append_column(field, [np.arange(values.start, values.stop, values.step)])
-    return table
 
 
 def _lost_index(table, name: str) -> range | None:
@@ -259,55 +220,46 @@ def _lost_index(table, name: str) -> range | None:
     from kestrel.io.lake.pinning import range_indexes
 
     indexes = range_indexes(table.schema)
-    return indexes.get(columns.find(name, indexes, "the input"))
+    return indexes.get(columns.of_ids(name, indexes, "the input"))
 
 
-def _refuse_lost_index(table, id_column: str) -> None:
-    """A range stays in a table's metadata even when its rows are sorted or filtered, so it cannot be trusted there."""
-    if _lost_index(table, id_column) not in (None, range(len(table))):
+def _roles(table, id_column: str, vector_column, others) -> tuple[str | None, str | list[str]]:
+    """A table's column of ids, and that of its vectors or those of its features. `others` are no features."""
+    own_id = columns.of_ids(id_column, table.column_names, "the input", columns.named(vector_column))
+    others = [columns.find(name, table.column_names, "the input") for name in others]
+    return own_id, columns.of_vectors(table.schema, own_id, vector_column, others)
+
+
+def _column(table, name: str, role: str):
+    if not (places := table.schema.get_all_field_indices(name)):
+        raise InputError(f"the input has no column {name!r}; set {role}_column")
+    if len(places) > 1:
+        raise InputError(f"the input has several columns called {name!r}; rename them")
+    return table[name]
+
+
+def _ids(table, own_id: str | None, id_column: str):
+    """The column of ids or keys, if there is one."""
+    import pyarrow as pa
+
+    # A range stays in a table's metadata even when its rows are sorted or filtered, so it cannot be trusted there.
+    if own_id not in table.column_names and _lost_index(table, id_column) not in (None, range(len(table))):
         raise InputError(
             f"the table lacks its pandas index {id_column!r}; give the frame itself, or convert it with preserve_index=True"
         )
+    if own_id is None:
+        return None
+    if pa.types.is_floating((ids := _column(table, own_id, "id")).type) and not ids.null_count:
+        raise InputError(
+            f"column {own_id!r} holds the ids, but is {ids.type}; cast it to integers, or drop it"
+        )
+    return ids
 
 
-def _from_arrow(source, ids, id_column: str, vector_column, may_round: bool):
-    import pyarrow as pa
-
-    table = _table(source, _joined(vector_column))
-    id_column = _own_id(table, id_column, vector_column)
-
-    def column(name: str, role: str):
-        if name not in table.column_names:
-            raise InputError(
-                f"the input has no column {name!r}, only {table.column_names}; set {role}_column"
-            )
-        if table.column_names.count(name) > 1:
-            raise InputError(f"the input has several columns called {name!r}; rename them")
-        return table[name]
-
-    if ids is None and id_column not in table.column_names:
-        _refuse_lost_index(table, id_column)
-    # Only a name that the caller chose must exist. Without the usual ones, rows are numbered and every column is a feature.
-    if ids is None and (id_column in table.column_names or id_column not in columns.OPTIONAL_IDS):
-        ids = column(id_column, "id")
-        if ids.null_count:
-            raise InputError(f"row {_first(ids.is_null())} has a null id; drop the row or give it an id")
-        if pa.types.is_floating(ids.type):
-            raise InputError(
-                f"column {id_column!r} holds the ids, but is {ids.type}; cast it to integers, or drop it"
-            )
-    if isinstance(names := columns.of_vectors(table.schema, id_column, vector_column), str):
-        return _matrix_of_lists(as_lists(column(names, "vector")), names), ids
-    return _matrix_of_features([(name, column(name, "vector")) for name in names], may_round), ids
-
-
-def _find(table, name: str, asked=()) -> str:
-    return columns.find(name, table.column_names, "the input", asked)
-
-
-def _own_id(table, id_column: str, vector_column) -> str:
-    """The table's spelling of `id_column`. A column that the caller named as a feature is not taken for it."""
-    return _find(table, id_column, columns.named(vector_column))
+def _matrix(table, chosen: str | list[str], may_round: bool) -> np.ndarray:
+    if isinstance(chosen, str):
+        return _float_matrix(_matrix_of_lists(as_lists(_column(table, chosen, "vector")), chosen), may_round)
+    return _matrix_of_features([(name, _column(table, name, "vector")) for name in chosen], may_round)
 
 
 def _matrix_of_features(features: list[tuple], may_round: bool) -> np.ndarray:

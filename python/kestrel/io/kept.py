@@ -21,7 +21,8 @@ from kestrel import _native
 from kestrel.core.parallel import FILES_AT_ONCE, in_parallel
 from kestrel.errors import InputError, WrongResultError
 from kestrel.io import keys
-from kestrel.io.columns import find
+from kestrel.io.columns import find, of_kept
+from kestrel.io.kept_types import cast_to, kept_type, plain_type, with_children
 from kestrel.io.lake import store
 from kestrel.io.lake.contents import Contents
 from kestrel.io.lake.listing import REQUESTS_AT_ONCE, matrix_suffix
@@ -102,7 +103,6 @@ class KeptColumns:
         for schema, url in zip(others, urls[1:], strict=True):
             if difference := describe_difference(types_of(first), types_of(schema), urls[0], url):
                 raise InputError(f"{difference}; give it one type")
-        sources = [*names.values(), *([] if is_numbered else [id_column])]
 
         def read() -> Iterator[pa.Table]:
             for number, (file, first_id) in enumerate(zip(files, first_ids, strict=True)):
@@ -110,6 +110,8 @@ class KeptColumns:
                 # file. If it is not, that is also the cause of any error here, and the one to report.
                 try:
                     live = ParquetRows(file)
+                    sources = [of_kept(name, live.schema.names, file.object.url) for name in names.values()]
+                    sources += [] if is_numbered else [id_column]
                     for batch in live.batches(sources, 0, live.rows, min(PIECE_ROWS, _READ_ROWS)):
                         stop = first_id + len(batch)
                         ids = np.arange(first_id, stop, dtype="u8") if is_numbered else batch.columns[-1]
@@ -198,7 +200,7 @@ def _halved(table: pa.Table, size: int) -> Iterator[pa.Table]:
 
 def is_key(id_type: pa.DataType) -> bool:
     """Whether ids of this type are strings, bytes, UUIDs or whole decimals, which may have more than 64 bits."""
-    plain = _plain_type(id_type)
+    plain = plain_type(id_type)
     if pa.types.is_decimal(plain):
         return plain.scale == 0
     return plain in (pa.string(), pa.binary(), pa.uuid()) or pa.types.is_fixed_size_binary(plain)
@@ -230,25 +232,11 @@ def _names(keep: Sequence[str], id_column: str, has_key: bool) -> dict[str, str]
     return names
 
 
-def _plain_type(kind: pa.DataType) -> pa.DataType:
-    """Writers differ in how they encode text, and that is no difference of type."""
-    kind = kind.value_type if pa.types.is_dictionary(kind) else kind
-    text, raw = (pa.large_string(), pa.string_view()), (pa.large_binary(), pa.binary_view())
-    return pa.string() if kind in text else pa.binary() if kind in raw else _without_views(kind)
-
-
-def _without_views(kind: pa.DataType) -> pa.DataType:
-    """Arrow cannot reorder rows that hold views of text, which is what Polars puts in its lists and structs."""
-    if kind in (pa.string_view(), pa.binary_view()):
-        return pa.string() if kind == pa.string_view() else pa.binary()
-    return _with_children(kind, _without_views)
-
-
 def without_dictionaries(kind: pa.DataType) -> pa.DataType:
     """The type of the same values, written out at every depth."""
     if pa.types.is_map(kind):
         return pa.map_(without_dictionaries(kind.key_type), without_dictionaries(kind.item_type))
-    return kind.value_type if pa.types.is_dictionary(kind) else _with_children(kind, without_dictionaries)
+    return kind.value_type if pa.types.is_dictionary(kind) else with_children(kind, without_dictionaries)
 
 
 def joinable(piece: pa.Table) -> pa.Table:
@@ -261,35 +249,25 @@ def joinable(piece: pa.Table) -> pa.Table:
             )
         if pa.types.is_dictionary(kind) and kind.index_type.bit_width < 32:
             return pa.dictionary(pa.int32(), kind.value_type, kind.ordered)
-        return _with_children(kind, widened)
+        return with_children(kind, widened)
 
     schema = pa.schema(field.with_type(widened(field.type)) for field in piece.schema)
     return piece if schema == piece.schema else piece.cast(schema)
 
 
-def _with_children(kind: pa.DataType, change: Callable[[pa.DataType], pa.DataType]) -> pa.DataType:
-    plain = lambda field: field.with_type(change(field.type))
-    if pa.types.is_struct(kind):
-        return pa.struct(list(map(plain, kind)))
-    if pa.types.is_fixed_size_list(kind):
-        return pa.list_(plain(kind.value_field), kind.list_size)
-    if pa.types.is_list(kind) or pa.types.is_large_list(kind):
-        return (pa.list_ if pa.types.is_list(kind) else pa.large_list)(plain(kind.value_field))
-    return kind
-
-
 def _chosen(schema: pa.Schema, names: dict[str, str], owner: str) -> pa.Schema:
     if missing := [source for source in names.values() if source not in schema.names]:
         raise InputError(f"{owner} has no column {missing[0]!r} to keep, only {', '.join(schema.names)}")
-    return pa.schema({name: _plain_type(schema.field(source).type) for name, source in names.items()})
+    if doubled := [source for source in names.values() if schema.names.count(source) > 1]:
+        raise InputError(f"{owner} has several columns called {doubled[0]!r}; rename them")
+    return pa.schema({name: kept_type(schema.field(source), owner) for name, source in names.items()})
 
 
 def _piece(ids, columns: list, schema: pa.Schema) -> pa.Table:
     if isinstance(ids, pa.Array):
         ids = ids.cast(pa.uint64(), safe=False)
-    return pa.table([ids, *columns], ["id", *schema.names]).cast(
-        schema.insert(0, pa.field("id", pa.uint64()))
-    )
+    columns = map(cast_to, columns, schema.types)
+    return pa.table([ids, *columns], schema=schema.insert(0, pa.field("id", pa.uint64())))
 
 
 def _schema_of_file(file: PinnedFile, names: dict[str, str]) -> pa.Schema:
@@ -298,7 +276,9 @@ def _schema_of_file(file: PinnedFile, names: dict[str, str]) -> pa.Schema:
     live = ParquetRows(file)
     live.require_kept(list(names.values()))
     return _chosen(
-        live.schema, {name: live.spelling(source) for name, source in names.items()}, file.object.url
+        live.schema,
+        {name: of_kept(source, live.schema.names, file.object.url) for name, source in names.items()},
+        file.object.url,
     )
 
 

@@ -16,16 +16,18 @@ import pyarrow.parquet as pq
 from kestrel.core.files import write_for_user
 from kestrel.core.options import whole_number
 from kestrel.core.parallel import in_parallel
-from kestrel.core.text import texts
+from kestrel.core.text import as_cell, texts
 from kestrel.core.units import format_count
-from kestrel.errors import InputError
+from kestrel.errors import ConflictError, InputError
 from kestrel.io import keys
-from kestrel.io.conversion import ConvertedFile, vector_column_of
+from kestrel.io.columns import UNROUNDED
 from kestrel.io.feeds import Rejects
 from kestrel.io.kept import is_key
 from kestrel.io.lake import copies, listing, store
+from kestrel.io.lake.conversion import ConvertedFile, vector_column_of
 from kestrel.io.lake.pinning import ParquetRows, PinnedFile
 from kestrel.io.source import Reading
+from kestrel.io.vectors import as_lists
 
 #: What may be wrong with a row. Its place here is its code.
 _FAULTS = (
@@ -47,18 +49,23 @@ class _File:
             raise InputError(f"{path}: no such file or folder; check the path")
         self.path, self.found, self._pinned = path, found, PinnedFile(found)
         rows = None if listing.matrix_suffix(found) else ParquetRows(self._pinned)
-        if rows is None or rows.spelling(reading.id_column) not in rows.schema.names:
+        self.ids: list[pa.Array] = []
+        self.names = own = [reading.id_column, *reading.vector_column.split(",")]
+        count = rows.rows if rows else 0
+        self.faults, self.dims, start = np.zeros(count, np.uint8), np.zeros(count, np.int32), 0
+        if rows:
+            rows.refuse_joined()
+        if rows and not count:
+            return
+        if rows is None or not rows.has_ids(reading.id_column, own):
             raise InputError(
                 f"{path} has no column of ids, so leaving a row out would renumber the rest; add one, or drop --reject-to"
             )
-        own = [reading.id_column, *reading.vector_column.split(",")]
-        self.names = list(dict.fromkeys([*own, *keep]))
-        for name in (name for name in self.names if rows.spelling(name) not in rows.schema.names):
-            raise InputError(f"{path} has no column {name!r}, only {', '.join(rows.schema.names)}")
+        rows.require(own[1:], "vector", own)
         rows.require_kept(list(keep))
-        self.ids: list[pa.Array] = []
-        self.faults, self.dims, start = np.zeros(rows.rows, np.uint8), np.zeros(rows.rows, np.int32), 0
-        for batch in rows.batches(own, 0, rows.rows) if rows.rows else ():
+        unrounded = [name for name in rows.schema.names if name.endswith(UNROUNDED)]
+        self.names = list(dict.fromkeys([*own, *keep, *unrounded]))
+        for batch in rows.batches(own, 0, count):
             some = slice(start, start := start + len(batch))
             try:
                 self.faults[some], self.dims[some] = _judge(batch, reading.metric)
@@ -94,7 +101,7 @@ def _judge(batch: pa.RecordBatch, metric: str) -> tuple[np.ndarray, np.ndarray]:
         np.zeros(len(batch), bool),
         np.zeros(len(batch), bool),
     )
-    for column in (getattr(each, "storage", each) for each in columns):
+    for column in (getattr(each, "storage", each) for each in map(as_lists, columns)):
         is_list = pa.types.is_nested(column.type)
         lengths = pc.list_value_length(column).fill_null(0).to_numpy() if is_list else np.ones_like(dims)
         values = (
@@ -109,8 +116,7 @@ def _judge(batch: pa.RecordBatch, metric: str) -> tuple[np.ndarray, np.ndarray]:
     faults = np.where(
         is_unfit | (dims == 0), _NOT_FINITE, np.where(has_length | (metric != "cosine"), _GOOD, _ZERO)
     )
-    if pa.types.is_integer(ids.type):
-        faults[np.asarray(ids.is_null())] = _NULL_ID
+    faults[np.asarray(ids.is_null())] = _NULL_ID
     return faults, dims
 
 
@@ -123,10 +129,7 @@ def _judge_together(files: list[_File]) -> None:
     numbers = np.concatenate(
         [np.zeros(0, np.uint64), *(_as_numbers(ids) for file in files for ids in file.ids)]
     )
-    is_named = np.concatenate(
-        [np.zeros(0, bool), *(np.asarray(ids.is_valid()) for file in files for ids in file.ids)]
-    )
-    rows = np.flatnonzero((faults == _GOOD) & is_named)
+    rows = np.flatnonzero(faults == _GOOD)
     ordered = np.sort(numbers[rows])
     rows = rows[np.isin(numbers[rows], ordered[1:][ordered[1:] == ordered[:-1]])]
     # Different keys may share a hash, so the ids themselves decide.
@@ -160,7 +163,7 @@ def _as_numbers(ids: pa.Array) -> np.ndarray:
 def sifted(
     paths: Sequence[str | os.PathLike[str]], reading: Reading, keep: Sequence[str], rejects: Rejects
 ) -> Iterator[Sequence[str | os.PathLike[str]]]:
-    """Yields local paths that hold the good rows of `paths`, once the others are listed in the file of rejects.
+    """Yields local paths that hold the good rows of `paths`, and lists the others in the file of rejects.
 
     Only the files that have a bad row are copied. Raises `InputError` if there are too many, or no good ones.
     """
@@ -209,14 +212,53 @@ def sifted(
         require_unchanged()
         for file, good in spoilt.items():
             good.features, good.require_unchanged = getattr(file.path, "features", ()), require_unchanged
-        write_for_user(
-            Path(rejects.path), _encoded(rejects.path, ["_file", "_row", "_fault", *files[0].names], listed)
-        )
+        header = max((file.names for file in files), key=len)
+        for own in "_fault", "_row", "_file":
+            while own in header:
+                own = f"_{own}"
+            header = [own, *header]
+        with _listing(Path(rejects.path), _encoded(rejects.path, header, listed)):
+            yield [spoilt.get(file, file.path) for file in files] if count else local
         if count:
             rejects.warn(
                 f"{format_count(count, 'bad row')} of {total:,} left out, and listed in {rejects.path}"
             )
-        yield [spoilt.get(file, file.path) for file in files] if count else local
+
+
+@contextlib.contextmanager
+def _listing(path: Path, rejects: bytes) -> Iterator[None]:
+    """Leaves `rejects` in the file if the block succeeds, and what was there before if the feed is refused.
+
+    Meanwhile the file holds both lists. So it has that of the stored batch, whichever that is, if the ingest is cut short.
+    """
+    if path.exists() and not path.is_file():  # A pipe or a terminal has nothing to lose.
+        write_for_user(path, rejects)
+        yield
+        return
+    earlier = path.read_bytes() if path.exists() else None
+    write_for_user(path, _joined(earlier, rejects) if earlier else rejects)
+    try:
+        yield
+    except (InputError, ConflictError):
+        if earlier is None:
+            path.resolve().unlink()
+        else:
+            write_for_user(path, earlier)
+        raise
+    write_for_user(path, rejects)
+
+
+def _joined(earlier: bytes, later: bytes) -> bytes:
+    if not later.startswith(b"PAR1"):
+        header = later[: later.index(b"\n") + 1]
+        rows = later.removeprefix(header) if earlier.startswith(header) else later
+        return earlier if earlier.endswith(rows) else earlier + rows
+    try:
+        tables = [pq.ParquetFile(pa.BufferReader(each)).read() for each in dict.fromkeys([earlier, later])]
+        pq.write_table(pa.concat_tables(tables, promote_options="default"), data := io.BytesIO())
+    except (pa.ArrowException, OSError):  # The earlier file is no list of rejects.
+        return later
+    return data.getvalue()
 
 
 def _encoded(path: str | os.PathLike[str], header: list[str], rows: list[list[object]]) -> bytes:
@@ -224,5 +266,7 @@ def _encoded(path: str | os.PathLike[str], header: list[str], rows: list[list[ob
         table = pa.table({name: [row[at] for row in rows] for at, name in enumerate(header)})
         pq.write_table(table, data := io.BytesIO())
         return data.getvalue()
-    csv.writer(text := io.StringIO()).writerows([header, *rows])
+    csv.writer(text := io.StringIO()).writerows(
+        [as_cell(str(cell)) for cell in row] for row in [list[object](header), *rows]
+    )
     return text.getvalue().encode(errors="surrogateescape")

@@ -28,6 +28,7 @@ from kestrel.io.lake.listing import RAW_TYPES, REQUESTS_AT_ONCE
 from kestrel.io.lake.pinning import PinnedFile
 from kestrel.io.sharding import shard_bounds
 from kestrel.io.source import Reading, keeps_any
+from kestrel.io.vectors import as_lists
 
 #: How many shards the driver holds, if it has to read them itself.
 _SHARDS_AT_ONCE = 4
@@ -127,7 +128,9 @@ class PinnedInput:
 
     def __init__(self, paths: Sequence[str | os.PathLike], reading: Reading):
         def measure(file: PinnedFile) -> tuple[PinnedFile, int, _Ids | None]:
-            if isinstance(opened := _open(file), _MatrixRows) or not opened.rows:
+            if isinstance(opened := _open(file), pinning.ParquetRows):
+                opened.refuse_joined()
+            if isinstance(opened, _MatrixRows) or not opened.rows:
                 return file, opened.rows, None
             opened.require(self._columns[1:], "vector", self._columns)
             return file, opened.rows, _Ids.of(opened, self._columns, file.object.url)
@@ -273,7 +276,7 @@ class PinnedInput:
 
 def _as_points(batch: pa.RecordBatch, is_numbered: bool) -> pa.RecordBatch:
     """Names the columns as `inputs` expects: any ids, and then the vectors or a column for each feature."""
-    columns = [getattr(column, "storage", column) for column in batch.columns]
+    columns = [getattr(column, "storage", column) for column in map(as_lists, batch.columns)]
     ids = [] if is_numbered else ["id"]
     features = [f"feature {at + 1}" for at in range(len(columns) - len(ids))]
     has_lists = len(features) == 1 and pa.types.is_nested(columns[-1].type)

@@ -6,8 +6,8 @@ from typing import TYPE_CHECKING, NamedTuple
 
 from kestrel._native import Input
 from kestrel.errors import InputError
-from kestrel.io import columns, conversion, file_order
-from kestrel.io.lake import listing, store
+from kestrel.io import columns, file_order
+from kestrel.io.lake import conversion, listing, store
 from kestrel.io.lake.contents import Contents
 
 if TYPE_CHECKING:
@@ -24,6 +24,18 @@ class Reading(NamedTuple):
     round_float64: bool = False
     metric: str = "euclidean"
     trusted_order: file_order.Trust = "list"
+
+    @classmethod
+    def of(cls, id_column, vector_column, round_float64: bool, metric: str) -> "Reading":
+        """From the keywords of `kestrel.knn`."""
+        id_column = columns.NO_IDS if id_column is None else str(id_column)
+        return cls(id_column, ",".join(columns.named(vector_column)), round_float64, metric)
+
+    def column_option(self) -> str:
+        """An option that names a column, if any does."""
+        if self.id_column not in ("id", columns.NO_IDS):
+            return "id_column"
+        return "vector_column" if self.vector_column != "vector" else ""
 
 
 class Source(NamedTuple):
@@ -44,6 +56,8 @@ class Source(NamedTuple):
     first_id: int = 0
     #: Gives its vectors, if they are in memory.
     matrix: "Callable[[], np.ndarray] | None" = None
+    #: An option that names columns, if it is a matrix and so has none.
+    unused_option: str = ""
 
     def matched_to(self, features: Sequence[str], knower: str, owner: str) -> "Source":
         """The same input, with its features in the order that `knower` has. See `columns.in_order_of`."""
@@ -54,6 +68,14 @@ class Source(NamedTuple):
     def remark(self) -> str | None:
         """What a user should be told of its ids."""
         return remark_on_numbering(self.kept) if self.is_numbered else None
+
+
+def refuse_unused_option(*sources: Source | None) -> None:
+    """Raises `InputError` if columns were named, and none of these inputs has any."""
+    if all(options := [source.unused_option for source in sources if source]):
+        raise InputError(
+            f"{options[0]} is given, but a matrix has no names for its columns; leave it out, or give a table"
+        )
 
 
 def remark_on_numbering(kept: "KeptColumns | None") -> str:
@@ -73,14 +95,13 @@ def open_files(
     """Opens local files and folders. It loads Arrow only if there are columns to keep, or no integer ids."""
 
     def check_more() -> None:
-        for added in sorted(set(listing.local_files(paths)) - set(files)):
-            raise InputError(
-                f"{added}: was added to the input while that was in use; start again once nothing writes to it"
-            )
+        listing.refuse_added(files, listing.local_files(paths))
         contents.require_unchanged()
         for check in {path.require_unchanged for path in paths if isinstance(path, conversion.ConvertedFile)}:
             check()
 
+    for fault in filter(None, (getattr(path, "fault", "") for path in paths)):
+        raise InputError(fault)
     files = listing.local_files(paths)
     # The engine words what is wrong with a file that cannot be read.
     contents = Contents(filter(None, (store.head(file) for file in files if os.access(file, os.R_OK))))
@@ -103,31 +124,42 @@ def open_files(
     if is_numbered and not points.has_key and _numbers_are_ids(with_rows, contents, id_column):
         is_numbered = False
     features = tuple(vector_column.split(","))
-    if not 1 < len(features) == points.dim or all(map(_is_matrix, names)):
+    table = next((name for name in names if not _is_matrix(name)), None)
+    if (
+        not table
+        or len(features) != points.dim
+        or (points.dim == 1 and _has_lists(table, contents, vector_column))
+    ):
         features = ()
 
     def was_numbered() -> bool:
         # They refused any other name that a file lacked, and files that differed in their ids.
         if id_column != "id" or (points.is_numbered and not points.has_key):
             return False
-        table = next((name for name in names if not _is_matrix(name)), None)
-        return table is not None and _spelling_of_id(table, contents) != "id"
+        return table is not None and _rows(table, contents).spelling("id") != "id"
 
     def with_features(ordered: tuple[str, ...]) -> Source:
         return open_files(paths, reading._replace(vector_column=",".join(ordered)), keep, first_id)
 
-    return Source(points, kept, is_numbered, was_numbered, features, with_features, first_id)
+    unused = "" if table else reading.column_option()
+    return Source(points, kept, is_numbered, was_numbered, features, with_features, first_id, None, unused)
 
 
 def _is_matrix(path: str) -> bool:
     return bool((found := store.head(path)) and listing.matrix_suffix(found))
 
 
-def _spelling_of_id(path: str, contents: Contents) -> str:
+def _has_lists(path: str, contents: Contents, name: str) -> bool:
+    rows = _rows(path, contents)
+    kind = rows.types[rows.spelling(name)]
+    return getattr(kind, "storage_type", kind).num_fields > 0
+
+
+def _rows(path: str, contents: Contents):
     from kestrel.io.lake.pinning import ParquetRows, PinnedFile
 
     found = store.head(path) or store.Object(path, 0, "")
-    return ParquetRows(PinnedFile(found).checked_by(contents)).spelling("id")
+    return ParquetRows(PinnedFile(found).checked_by(contents))
 
 
 def _files_with_rows(points: Input, files: list[str]) -> list[tuple[str, int]]:
@@ -141,12 +173,6 @@ def _files_with_rows(points: Input, files: list[str]) -> list[tuple[str, int]]:
 
 def _numbers_are_ids(with_rows: list[tuple[str, int]], contents: Contents, id_column: str) -> bool:
     """See `ParquetRows.has_index_of_ids`."""
-    from kestrel.io.lake.pinning import ParquetRows, PinnedFile
-
-    files = [(store.head(path), first_id) for path, first_id in with_rows]
-    tables = [(file, first_id) for file, first_id in files if file and not listing.matrix_suffix(file)]
-    indexed = [
-        ParquetRows(PinnedFile(file).checked_by(contents)).has_index_of_ids(id_column, first_id)
-        for file, first_id in tables
-    ]
+    tables = [(path, first_id) for path, first_id in with_rows if not _is_matrix(path)]
+    indexed = [_rows(path, contents).has_index_of_ids(id_column, first_id) for path, first_id in tables]
     return all(indexed)

@@ -36,6 +36,10 @@ def as_lists(column: "pa.Array | pa.ChunkedArray") -> "pa.Array | pa.ChunkedArra
     import pyarrow.compute as pc
 
     if isinstance(column.type, pa.FixedShapeTensorType):
+        if (axes := column.type.permutation or []) != sorted(axes):
+            raise InputError(
+                "the input has tensors with permuted axes; make them from np.ascontiguousarray of the array"
+            )
         return column.cast(column.type.storage_type)
     if not pa.types.is_struct(column.type) or [field.name for field in column.type] != _SPARK_FIELDS:
         return column

@@ -18,10 +18,12 @@ import pyarrow.parquet as pq
 from kestrel.core.options import SCORINGS
 from kestrel.core.parallel import in_parallel
 from kestrel.errors import InputError, NotFoundError, WrongResultError
-from kestrel.io import conversion, file_order, kept_files, keys
-from kestrel.io.columns import OPTIONAL_IDS, find, in_order_of
+from kestrel.io import file_order, kept_files, keys
+from kestrel.io.columns import find, in_order_of, of_ids, of_kept
 from kestrel.io.kept import KEY_NAME, RESERVED_NAMES, is_key
+from kestrel.io.lake import conversion, store
 from kestrel.io.lake.listing import MATRIX_SUFFIXES, RAW_TYPES, SUFFIXES, local_files, partition_values
+from kestrel.io.lake.pinning import ParquetRows, PinnedFile
 from kestrel.io.source import Reading, open_files
 from kestrel.io.vectors import as_lists
 from kestrel.verify.brute_force import unit_vectors
@@ -106,7 +108,7 @@ class _KeptValues:
         piece, stored = self.piece, _schema(self.piece.path).names
         # A folder's name, such as day=2026-03-01, stands for a column that the file lacks.
         folders = partition_values(str(piece.path))
-        names = [find(name, stored, str(piece.path)) for name in self.names]
+        names = [of_kept(name, stored, str(piece.path)) for name in self.names]
         names = [name if name in stored else find(name, folders, str(piece.path)) for name in names]
         if absent := [name for name in names if name not in stored and name not in folders]:
             raise WrongResultError(f"{piece.path} has no column {absent[0]!r}, which the result keeps")
@@ -225,7 +227,7 @@ def check_folder(
         )
     claims = dataclasses.replace(claims, has_queries=bool(queries))
     asked_columns, columns = columns, _columns_of(inputs, columns, report.get("features", ()))
-    features = columns[1].split(",") if "," in columns[1] else ()
+    features = columns[1].split(",") if "," in columns[1] or columns[1] != asked_columns[1] else ()
     points = _pieces(files[0], list(columns))
     asked = _pieces(files[1], _columns_of(queries, asked_columns, features))
     for paths, given, pieces in zip(files, (inputs, queries), (points, asked), strict=True):
@@ -284,7 +286,7 @@ def _columns_of(
 ) -> list[str]:
     """An input's columns of ids and of vectors, with any features in the order that is `known`."""
     vectors = conversion.vector_column_of(paths, columns[1])
-    if "," in vectors:
+    if "," in vectors or vectors != columns[1]:
         vectors = ",".join(in_order_of(known, vectors.split(","), "the result", "--vector-column"))
     return [columns[0], vectors]
 
@@ -485,9 +487,13 @@ def _parquet_pieces(
         # Only an input can spell its columns otherwise, or be without integer ids.
         is_numbered, key = False, None
         if not optional:
-            columns = [find(name, schema.names, "it", columns) for name in columns]
-            key = columns[0] if columns[0] in schema.names and is_key(schema.field(columns[0]).type) else None
-            is_numbered = bool(key) or (columns[0] in OPTIONAL_IDS and columns[0] not in schema.names)
+            ParquetRows(PinnedFile(store.head(str(path)))).refuse_joined()
+            if not file.metadata.num_rows:
+                return
+            ids = of_ids(columns[0], schema.names, "it", columns)
+            columns = [ids, *(find(name, schema.names, "it", columns) for name in columns[1:])]
+            key = ids if ids in schema.names and is_key(schema.field(ids).type) else None
+            is_numbered = bool(key) or ids is None
         columns = columns[is_numbered:]
         if absent := [name for name in columns if name not in file.schema_arrow.names]:
             raise ValueError(f"it has no column {absent[0]!r}")

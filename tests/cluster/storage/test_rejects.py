@@ -50,3 +50,38 @@ def test_a_feed_that_is_read_from_a_copy_must_hold_still_too(rig, tmp_path, bad_
     held.unlink()
     assert client.communicate() and client.returncode == InputError.exit_code
     assert dataset not in [each.name for each in rig.client.datasets()]
+
+
+def test_rows_without_a_key_or_a_feature_are_listed_and_parts_without_rows_pass(rig, tmp_path):
+    feed = write_csv(tmp_path / "feed.csv", 30, "txn,0,1", ",1,2", "other,3,")
+    pq.write_table(pa.table({}), quiet := tmp_path / "quiet.parquet")
+    parts = [quiet, write_csv(tmp_path / "quiet.csv", 0), feed]
+    with pytest.warns(UserWarning, match="2 bad rows"):
+        assert rig.client.ingest("unnamed", parts, keep="x", reject_to=tmp_path / "bad.csv").points == 31
+    assert listed(tmp_path / "bad.csv") == [(str(feed), "31"), (str(feed), "32")]
+
+
+def test_an_ingest_that_is_refused_or_killed_leaves_the_stored_batchs_rejects_listed(rig, tmp_path):
+    feed, bad = write_csv(tmp_path / "feed.csv", 30, "30,nan,0"), tmp_path / "bad.csv"
+    command = "ingest", "mended", feed, "--batch=monday", "--reject-to", bad
+    rig.kestrel(*command)
+    for rows in ["30,1,0"], ["30,1,0", "31,nan,0"]:
+        write_csv(feed, 30, *rows)
+        assert rig.kestrel(*command, check=False).returncode == 4
+        assert listed(bad) == [(str(feed), "30")]
+    rig.arm("ingest.before_upload")
+    client = rig.cluster.popen("ingest", "killed", *command[2:])
+    held = rig.caught("ingest.before_upload")
+    client.kill()
+    client.communicate()
+    held.unlink()
+    assert listed(bad) == [(str(feed), "30"), (str(feed), "31")]
+
+
+def test_kept_values_of_a_rejected_row_stay_text_under_their_own_names(rig, tmp_path):
+    table = pa.table({"id": [1, 2, 1], "vector": [[1.0], [2.0], [3.0]], "_row": ["a", "b", "=SUM(A1)"]})
+    pq.write_table(table, feed := tmp_path / "feed.parquet")
+    with pytest.warns(UserWarning, match="1 bad row"):
+        rig.client.ingest("formula", feed, keep="_row", reject_to=tmp_path / "bad.csv")
+    (row,) = csv.DictReader((tmp_path / "bad.csv").read_text().splitlines())
+    assert (row["__row"], row["_row"]) == ("2", "'=SUM(A1)")

@@ -4,6 +4,7 @@ mod array;
 mod blocks;
 mod column;
 mod digest;
+mod footer;
 mod id_set;
 mod input;
 mod pin;

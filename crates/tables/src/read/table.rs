@@ -9,14 +9,14 @@ use parquet::basic::{ConvertedType, LogicalType, Type as Physical};
 use parquet::column::page::PageReader;
 use parquet::column::reader::{ColumnReader, ColumnReaderImpl, get_column_reader};
 use parquet::data_type::DataType;
-use parquet::file::metadata::{ColumnChunkMetaData, ParquetMetaDataReader};
+use parquet::file::metadata::ColumnChunkMetaData;
 use parquet::file::serialized_reader::SerializedPageReader;
 use parquet::file::statistics::Statistics;
 use parquet::schema::types::{ColumnDescriptor, SchemaDescriptor};
 
 use super::column::{Column, LaterPages};
 use super::values::{Coordinates, Element};
-use super::{DIM_MAX, InputFile, InputOptions, overlapping};
+use super::{DIM_MAX, InputFile, InputOptions, footer, overlapping};
 use crate::id_type::has_top_bit;
 use crate::{IdType, Problem};
 
@@ -73,14 +73,29 @@ struct Group {
 impl Table {
     pub fn open(origin: Origin, options: &InputOptions) -> Result<Self, Problem> {
         let metadata = match &origin {
-            Origin::File(file) => ParquetMetaDataReader::new().parse_and_finish(&file.open()?)?,
-            Origin::Memory(bytes) => ParquetMetaDataReader::new().parse_and_finish(bytes)?,
+            Origin::File(file) => footer::read(&file.open()?)?,
+            Origin::Memory(bytes) => footer::read(bytes)?,
         };
+        // A part without rows may lack the columns too, as when pandas writes an empty frame.
+        if metadata.file_metadata().num_rows() == 0
+            && metadata.row_groups().iter().all(|group| group.num_rows() == 0)
+        {
+            let (id_type, id_source) = (IdType::UINT64, IdSource::Numbered);
+            return Ok(Self {
+                origin,
+                groups: vec![],
+                id_type,
+                id_source,
+                elements: vec![],
+                has_lists: true,
+            });
+        }
         let schema = metadata.file_metadata().schema_descr();
         let asked: Vec<_> = options.vector_column.split(',').chain([&options.id_column[..]]).collect();
-        let id_column = spelling(schema, "id", &options.id_column, &asked)?;
+        let has_no_ids = options.may_number_rows && options.id_column == "none";
+        let id_column = if has_no_ids { "" } else { spelling(schema, "id", &options.id_column, &asked)? };
         let (id_source, ids, id_type) = match only_leaf(schema, "id", id_column) {
-            Err(_) if options.may_number_rows && matches!(&options.id_column[..], "id" | "none") => {
+            leaf if has_no_ids || (leaf.is_err() && options.may_number_rows && options.id_column == "id") => {
                 (IdSource::Numbered, None, IdType::UINT64)
             }
             Ok(Some(leaf)) if options.may_number_rows && is_key(&schema.column(leaf)) => {
@@ -101,6 +116,9 @@ impl Table {
             |leaf: usize| names != "vector" && element_of_feature(&schema.column(leaf)).is_some();
         let has_lists = is_one_column
             && !only_leaf(schema, "vector", column).is_ok_and(|leaf| leaf.is_some_and(is_feature));
+        if has_lists && footer::has_permuted_tensors(&metadata) {
+            return Err(Problem::PermutedTensors);
+        }
         let leaf = |name: &str| {
             let name = spelling(schema, "vector", name, &asked)?;
             let leaf = only_leaf(schema, "vector", name)?.or(spark.map(|[_, values]| values));
@@ -390,10 +408,11 @@ fn element_of_list(column: &ColumnDescriptor) -> Option<Element> {
 }
 
 fn element_of_feature(column: &ColumnDescriptor) -> Option<Element> {
-    let integer = integer_type(column).and_then(|integer| match integer {
-        IdType { is_signed: true, bits: 64 } => Some(Element::I64),
-        IdType { is_signed: true, .. } | IdType { bits: 8 | 16, .. } => Some(Element::I32),
-        _ => None,
+    let integer = integer_type(column).map(|integer| match integer {
+        IdType { is_signed: true, bits: 64 } => Element::I64,
+        IdType { is_signed: true, .. } => Element::I32,
+        IdType { bits: 64, .. } => Element::U64,
+        _ => Element::U32,
     });
     integer.or(float_type(column).filter(|_| column.path().parts().len() == 1 && column.max_rep_level() == 0))
 }

@@ -16,6 +16,10 @@ pub enum Element {
     I32,
     /// `int64`.
     I64,
+    /// `uint32`.
+    U32,
+    /// `uint64`.
+    U64,
     /// IEEE half precision.
     F16,
     /// `float32`, the engine's own type.
@@ -29,8 +33,8 @@ impl Element {
         match self {
             Self::I8 | Self::U8 => 1,
             Self::F16 => 2,
-            Self::I32 | Self::F32 => 4,
-            Self::I64 | Self::F64 => 8,
+            Self::I32 | Self::U32 | Self::F32 => 4,
+            Self::I64 | Self::U64 | Self::F64 => 8,
         }
     }
 }
@@ -49,9 +53,9 @@ impl Wide {
     }
 
     /// By way of float64 it would be rounded twice, and might miss the nearest float32.
-    fn of_integer(value: i64) -> Self {
+    fn of_integer(value: i128) -> Self {
         let rounded = value as f32;
-        Self { rounded, is_exact: rounded as i128 == i128::from(value), shown: value as f64 }
+        Self { rounded, is_exact: rounded as i128 == value, shown: value as f64 }
     }
 }
 
@@ -79,7 +83,13 @@ impl<'a> Coordinates<'a> {
             Element::F32 => self.append_narrow(bytes, f32::from_le_bytes),
             Element::F64 => self.append_wide(bytes, |bytes| Wide::of_float(f64::from_le_bytes(bytes))),
             Element::I32 => self.append_wide(bytes, |bytes| Wide::of_float(i32::from_le_bytes(bytes).into())),
-            Element::I64 => self.append_wide(bytes, |bytes| Wide::of_integer(i64::from_le_bytes(bytes))),
+            Element::I64 => {
+                self.append_wide(bytes, |bytes| Wide::of_integer(i64::from_le_bytes(bytes).into()))
+            }
+            Element::U32 => self.append_wide(bytes, |bytes| Wide::of_float(u32::from_le_bytes(bytes).into())),
+            Element::U64 => {
+                self.append_wide(bytes, |bytes| Wide::of_integer(u64::from_le_bytes(bytes).into()))
+            }
         }
     }
 

@@ -15,9 +15,8 @@ from typing import TYPE_CHECKING
 from kestrel.core.parallel import in_parallel
 from kestrel.core.result_format import REPORT_NAME
 from kestrel.errors import InputError, NotFoundError, WrongResultError
-from kestrel.io import conversion
 from kestrel.io.file_order import TableFile
-from kestrel.io.lake import integrity, listing, manifest, store
+from kestrel.io.lake import conversion, integrity, listing, manifest, store
 from kestrel.io.lake.contents import Contents
 
 if TYPE_CHECKING:
@@ -56,16 +55,12 @@ def of_inputs(
             _copy_input(pinned, columns, keep, Path(spool, str(number))) if pinned else [path]
             for number, (path, pinned) in enumerate(zip(paths, pins, strict=True))
         ]
-
-        def readable(path: str | os.PathLike) -> str | os.PathLike:
-            if not conversion.is_needed(path):
-                return path
-            target = Path(f"{spool}/{len(paths)}{os.path.realpath(path)}")
-            return conversion.to_parquet(os.fspath(path), target, columns, [*keep, *leave_out])
-
+        needed = (os.fspath(copy) for each in copies for copy in each if conversion.is_needed(copy))
+        targets = {path: Path(f"{spool}/{len(paths)}{os.path.realpath(path)}") for path in needed}
         try:
+            converted = conversion.to_parquet(targets, columns, keep, leave_out)
             yield [
-                _checked(readable(copy), check)
+                _checked(converted.get(os.fspath(copy), copy), check)
                 for each, check in zip(copies, checks, strict=True)
                 for copy in each
             ]
@@ -170,7 +165,7 @@ def _copy_input(
         live.require(vector_columns, "vector", [id_column, *vector_columns])
         # `verify` asks for a key by the name that a result gives it.
         live.require_kept([name for name in keep if name not in ("id", "key") or name in live.schema.names])
-        others = [live.spelling(name) for name in [*vector_columns, *keep] if name != id_column]
+        others = [live.spelling(name) for name in [*vector_columns, *keep]]
         names = list(dict.fromkeys(ids + [name for name in others if name in live.schema.names]))
         target.parent.mkdir(parents=True, exist_ok=True)
         with contextlib.ExitStack() as stack:

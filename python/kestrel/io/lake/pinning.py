@@ -19,9 +19,11 @@ import xxhash
 
 from kestrel.core.parallel import in_parallel
 from kestrel.errors import InputError, KestrelError, NotFoundError
-from kestrel.io.columns import OPTIONAL_IDS, find
+from kestrel.io.columns import NO_IDS, find, of_ids
+from kestrel.io.kept_types import refuse_foreign_type
 from kestrel.io.lake import listing, logs, store, tables
 from kestrel.io.lake.contents import Contents
+from kestrel.io.lake.conversion import refuse_joined
 from kestrel.io.lake.listing import REQUESTS_AT_ONCE
 from kestrel.io.lake.tables import Column, Members
 
@@ -29,6 +31,8 @@ from kestrel.io.lake.tables import Column, Members
 _BUFFER_BYTES = 8 << 20
 #: A batch has about this many bytes at most, as far as the footer tells.
 _BATCH_BYTES = 8 << 20
+#: A Parquet file's two magic numbers, and the length of its footer.
+_FRAME_BYTES = 12
 #: How far from 1970 a time may lie, if its nanoseconds are to fit 64 bits.
 _MILLISECONDS_MAX = 2**63 // 10**6 - 1
 
@@ -175,17 +179,27 @@ class ParquetRows:
             )
 
     def has_ids(self, name: str, asked: Sequence[str] = ()) -> bool:
-        """False if its rows are to be numbered, as they are only if an optional column is neither in it nor in its table."""
-        self.refuse_ambiguous([own := self.spelling(name, asked)])
-        if name not in OPTIONAL_IDS or own in self.types:
-            self.require([name], "id", asked)
-            return True
-        if own in (self._pinned.columns or ()):
+        """False if its rows are to be numbered. See `columns.of_ids`."""
+        if (own := of_ids(name, self._names, self._url, asked)) is None:
+            return False
+        self.refuse_ambiguous([own])
+        if own not in self.types and name == "id":
             raise InputError(
                 f"{self._url} lacks its table's column {own!r}, which is a partition or was added later; "
                 "rewrite the file, or set --id-column"
             )
-        return False
+        self.require([name], "id", asked)
+        return True
+
+    def refuse_joined(self) -> None:
+        """Raises `InputError` if it is several files end to end. The bytes that its footer leaves over then hold a seam."""
+        footer = self._file.metadata
+        groups = map(footer.row_group, range(footer.num_row_groups))
+        pages = sum(
+            group.column(at).total_compressed_size for group in groups for at in range(group.num_columns)
+        )
+        spare = self._pinned.object.size - pages - footer.serialized_size - _FRAME_BYTES
+        refuse_joined(self._url, self._pinned.reader(), b"PAR1", spare)
 
     def require_kept(self, names: Sequence[str]) -> None:
         """The same for columns to keep, which may also be its partition's, and whose values must be readable."""
@@ -196,6 +210,7 @@ class ParquetRows:
                 f"{self._url} has no column {absent[0]!r} to keep, only {', '.join(self.schema.names)}"
             )
         for name in filter(self._stored.__contains__, names):
+            refuse_foreign_type(self._stored[name], self._url)
             self._refuse_other_members(name)
             if self._has_far_times(self._stored[name].name):
                 raise InputError(
@@ -234,6 +249,8 @@ class ParquetRows:
 
         Its rows are numbered from `first_id`, so this raises `InputError` for any other range.
         """
+        if name == NO_IDS:
+            return False
         self.refuse_ambiguous([name])
         if (own := self.spelling(name)) in self._constants:
             raise InputError(

@@ -189,6 +189,12 @@ class Reader(io.RawIOBase):
         self._at += len(data)
         return data
 
+    def readinto(self, buffer) -> int:
+        """The same into a buffer, as `io.BufferedReader` asks."""
+        data = self.read(len(buffer))
+        buffer[: len(data)] = data
+        return len(data)
+
 
 def _backend(url: str) -> _Bucket | _Disk:
     return _bucket(_URL.fullmatch(url)[1], _cloud_settings()) if is_url(url) else _Disk()

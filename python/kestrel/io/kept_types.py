@@ -1,0 +1,61 @@
+"""The one type in which a column is kept, however its writer encoded it."""
+
+from collections.abc import Callable
+
+import pyarrow as pa
+
+from kestrel.errors import InputError
+
+#: How the names begin of the extension types whose stored values speak for themselves. A month of pandas is stored as 684.
+_PLAIN_EXTENSIONS = ("arrow.", "geoarrow.", "pandas.interval")
+
+
+def kept_type(field: pa.Field, owner: str) -> pa.DataType:
+    """The type in which a column is kept."""
+    refuse_foreign_type(field, owner)
+    return plain_type(field.type)
+
+
+def cast_to(column: pa.Array, kind: pa.DataType) -> pa.Array:
+    """A column in its `kept_type`. Arrow cannot decode a dictionary of views, such as Polars' categories, in one step."""
+    return column if column.type == kind else column.cast(_without_views(column.type)).cast(kind)
+
+
+def plain_type(kind: pa.DataType) -> pa.DataType:
+    """Writers differ in how they encode text, and that is no difference of type."""
+    kind = kind.value_type if pa.types.is_dictionary(kind) else kind
+    text, raw = (pa.large_string(), pa.string_view()), (pa.large_binary(), pa.binary_view())
+    return pa.string() if kind in text else pa.binary() if kind in raw else _without_views(kind)
+
+
+def _without_views(kind: pa.DataType) -> pa.DataType:
+    """Arrow cannot reorder rows that hold views of text, which is what Polars puts in its lists and structs."""
+    if kind in (pa.string_view(), pa.binary_view()):
+        return pa.string() if kind == pa.string_view() else pa.binary()
+    if pa.types.is_dictionary(kind):
+        return pa.dictionary(kind.index_type, _without_views(kind.value_type), kind.ordered)
+    return with_children(kind, _without_views)
+
+
+def with_children(kind: pa.DataType, change: Callable[[pa.DataType], pa.DataType]) -> pa.DataType:
+    """A list or a struct with `change` applied to the type of each member. Any other type as it is."""
+    plain = lambda field: field.with_type(change(field.type))
+    if pa.types.is_struct(kind):
+        return pa.struct(list(map(plain, kind)))
+    if pa.types.is_fixed_size_list(kind):
+        return pa.list_(plain(kind.value_field), kind.list_size)
+    if pa.types.is_list(kind) or pa.types.is_large_list(kind):
+        return (pa.list_ if pa.types.is_list(kind) else pa.large_list)(plain(kind.value_field))
+    return kind
+
+
+def refuse_foreign_type(field: pa.Field, owner: str) -> None:
+    """Raises `InputError` if only another library knows what the values of this kept column mean."""
+    # Arrow leaves the name in the metadata if the type's library is not loaded.
+    stored = (field.metadata or {}).get(b"ARROW:extension:name", b"").decode()
+    if (name := getattr(field.type, "extension_name", stored)) and not name.startswith(_PLAIN_EXTENSIONS):
+        raise InputError(f"{owner} has {field.name!r} as {name}, which cannot be kept; convert it to text")
+    if hasattr(field.type, "index_type"):
+        refuse_foreign_type(field.with_type(field.type.value_type), owner)
+    for at in range(field.type.num_fields):
+        refuse_foreign_type(field.type.field(at).with_name(field.name), owner)

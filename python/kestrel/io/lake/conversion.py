@@ -1,0 +1,224 @@
+"""CSV and Arrow files, as temporary Parquet. A job reads its input several times, and from the middle."""
+
+import contextlib
+import io
+import itertools
+import os
+from collections.abc import Callable, Iterator, Mapping, Sequence
+from pathlib import Path
+from typing import TYPE_CHECKING, NamedTuple
+
+from kestrel.errors import InputError, KestrelError
+from kestrel.io import columns
+from kestrel.io.lake import store
+from kestrel.io.lake.contents import Contents
+
+if TYPE_CHECKING:
+    import pyarrow as pa
+
+    from kestrel.io.csv_files import CsvFile
+
+_CSV_SUFFIXES = (".csv", ".tsv")
+_ARROW_SUFFIXES = (".arrow", ".arrows", ".feather", ".ipc")
+_READ_BYTES = 8 << 20
+#: A larger file is not read just to learn whether it has rows.
+_EMPTY_BYTES_MAX = 1 << 20
+
+
+class ConvertedFile(str):
+    """The path of a Parquet copy that is read in place of a user's file."""
+
+    #: The columns that were taken for its features, if the user named none.
+    features: tuple[str, ...] = ()
+    #: Words its first missing feature, by its line. The copy has a null there, so that `--reject-to` can list the row.
+    fault = ""
+    #: Raises `InputError` if what it was made from has changed.
+    require_unchanged: Callable[[], None]
+
+
+class _Roles(NamedTuple):
+    """The columns of one file that are in use, as it spells them."""
+
+    vectors: list[str]
+    ids: str | None
+    #: Those of the ids and the kept values, by the names that were asked for.
+    others: dict[str, str]
+
+
+class _ArrowFile:
+    """A file in either of Arrow's IPC formats."""
+
+    fault = ""
+
+    def __init__(self, path: str, source: store.Reader) -> None:
+        import pyarrow as pa
+
+        self._path, self._source, self._is_stream = path, source, source.read(6) != b"ARROW1"
+        if not self._is_stream:
+            refuse_joined(path, source, b"ARROW1", source.seek(0, os.SEEK_END))
+        source.seek(0)
+        with self._blaming_the_file():
+            self._reader = (pa.ipc.open_stream if self._is_stream else pa.ipc.open_file)(source)
+        self.schema = self._reader.schema
+
+    def batches(self, vectors: Sequence[str], others: "pa.Schema") -> "Iterator[list[pa.Array]]":
+        from kestrel.io.kept_types import cast_to
+
+        with self._blaming_the_file():
+            for batch in self._whole_batches():
+                batch.select([*vectors, *others.names]).validate(full=True)
+                yield [batch[name] for name in vectors] + [
+                    cast_to(batch[each.name], each.type) for each in others
+                ]
+
+    def is_empty(self) -> bool:
+        with self._blaming_the_file():
+            return not any(map(len, self._whole_batches()))
+
+    def _whole_batches(self) -> "Iterator[pa.RecordBatch]":
+        if not self._is_stream:
+            yield from map(self._reader.get_batch, range(self._reader.num_record_batches))
+            return
+        end = self._source.tell()
+        for batch in self._reader:
+            end = self._source.tell()
+            yield batch
+        # Arrow stops as quietly at the end of the file as at the mark of a stream's end, which is a length of zero.
+        if self._source.read(1):
+            raise InputError(
+                f"{self._path} goes on after its stream ends; give each stream a file of its own"
+            )
+        self._source.seek(end)
+        if self._source.read(9).lstrip(b"\xff") != bytes(4):
+            raise InputError(
+                f"{self._path} lacks the end of its stream, so it may be cut short; close its writer, or copy it again"
+            )
+
+    @contextlib.contextmanager
+    def _blaming_the_file(self) -> Iterator[None]:
+        import pyarrow as pa
+
+        try:
+            yield
+        except (KestrelError, MemoryError):
+            raise
+        except (pa.ArrowException, OSError) as error:
+            raise InputError(f"{self._path} is not an Arrow file, or is damaged: {error}") from None
+
+
+def refuse_joined(path: str, source: store.Reader, magic: bytes, stop: int) -> None:
+    """Raises `InputError` if, before byte `stop`, a file that ends with `magic` is followed by one that begins with it."""
+    for start in range(0, stop, _READ_BYTES):
+        source.seek(start)
+        if 2 * magic in source.read(min(_READ_BYTES, stop - start) + 2 * len(magic)):
+            raise InputError(f"{path} is several files joined end to end; give each as a file of its own")
+
+
+def is_needed(path: str | os.PathLike[str]) -> bool:
+    """Whether this is a file that the engine reads only once it is converted."""
+    has_suffix = os.fspath(path).lower().endswith(_CSV_SUFFIXES + _ARROW_SUFFIXES)
+    return has_suffix and not isinstance(path, ConvertedFile) and os.path.isfile(path)
+
+
+def has_no_rows(path: str) -> bool:
+    """Whether such a file has columns, and nothing under them. A lone line of text, such as an error's, is not that."""
+    if os.path.getsize(path) > _EMPTY_BYTES_MAX:
+        return False
+    file, _ = _open(path, Path())
+    return (len(file.schema) > 1 or file.schema.names == ["vector"]) and file.is_empty()
+
+
+def to_parquet(
+    targets: Mapping[str, Path], names: Sequence[str], keep: Sequence[str], leave_out: Sequence[str]
+) -> dict[str, ConvertedFile]:
+    """Copies the files of one input, each to its target, with one type for each column.
+
+    A copy has the columns of ids and vectors, which `names` has, and those to `keep`. They are chosen as in a table in memory.
+    """
+    import pyarrow as pa
+
+    from kestrel.io.csv_files import CsvFile, lossless_type
+    from kestrel.io.kept_types import kept_type
+
+    opened, numbers = [], {name: list[pa.Array]() for name in [names[0], *keep]}
+    for path, target in targets.items():
+        file, copy = _open(path, target)
+        roles = _choose(path, file.schema, names, keep, leave_out)
+        if names[1] == "vector" and list(map(columns.fold, roles.vectors)) != ["vector"]:
+            copy.features = tuple(roles.vectors)
+        if isinstance(file, CsvFile):
+            file.choose(roles.vectors, roles.ids is not None)
+            for name, own in roles.others.items():
+                numbers[name] += file.numbers(own)
+        opened.append((path, file, copy, roles))
+    types = {name: lossless_type(cells, name == names[0]) for name, cells in numbers.items()}
+    for path, file, copy, roles in opened:
+        others = {
+            own: types[name] if isinstance(file, CsvFile) else kept_type(file.schema.field(own), path)
+            for name, own in roles.others.items()
+        }
+        _write(file, roles.vectors, pa.schema(others), Path(copy))
+        copy.fault = file.fault
+    return {path: copy for path, _, copy, _ in opened}
+
+
+def _open(path: str, target: Path) -> "tuple[CsvFile | _ArrowFile, ConvertedFile]":
+    from kestrel.io.csv_files import CsvFile
+
+    found, copy = store.on_disk(path, os.stat(path)), ConvertedFile(target)
+    contents = Contents([found])
+    source, copy.require_unchanged = (
+        store.Reader(found, contents.blocks[found.url]),
+        contents.require_unchanged,
+    )
+    if not path.lower().endswith(_CSV_SUFFIXES):
+        return _ArrowFile(path, source), copy
+    try:
+        return CsvFile(
+            path, io.TextIOWrapper(io.BufferedReader(source, _READ_BYTES), "utf-8-sig", newline="")
+        ), copy
+    except UnicodeDecodeError:
+        raise InputError(f"{path} is not UTF-8; save it as CSV in UTF-8") from None
+
+
+def _write(file: "CsvFile | _ArrowFile", vectors: list[str], others: "pa.Schema", target: Path) -> None:
+    import pyarrow as pa
+    import pyarrow.parquet as pq
+
+    names = [*vectors, *(name + columns.UNROUNDED * (name in vectors) for name in others.names)]
+    batches = (pa.record_batch(arrays, names) for arrays in file.batches(vectors, others))
+    first = next(batches, pa.record_batch({"vector": []}))
+    target.parent.mkdir(parents=True, exist_ok=True)
+    with pq.ParquetWriter(target, first.schema, compression="none", use_dictionary=False) as writer:
+        for batch in filter(len, itertools.chain([first], batches)):
+            writer.write_batch(batch)
+
+
+def vector_column_of(paths: Sequence[str | os.PathLike[str]], asked: str) -> str:
+    """The `vector_column` with which to read these files: the features that were chosen for them, or else the one `asked` for."""
+    converted = [path for path in paths if isinstance(path, ConvertedFile) and path.features]
+    for other in converted[1:]:
+        columns.in_order_of(converted[0].features, other.features, converted[0], other)
+    return ",".join(converted[0].features) if converted else asked
+
+
+def _choose(
+    path: str, schema: "pa.Schema", names: Sequence[str], keep: Sequence[str], leave_out: Sequence[str]
+) -> _Roles:
+    ids = columns.of_ids(names[0], schema.names, path, columns.named(names[1]))
+    spelt = {name: columns.find(name, schema.names, path) for name in [*keep, *leave_out]}
+    chosen = columns.of_vectors(schema, ids, names[1], list(spelt.values()))
+    vectors = [chosen] if isinstance(chosen, str) else chosen
+    others = {name: spelt[name] for name in keep if spelt[name] in schema.names}
+    others |= {} if ids is None else {names[0]: ids}
+    if not vectors:
+        raise InputError(f"{path} has no column for the vectors; add one, or a column for each feature")
+    for name in [*others.values(), *vectors]:
+        if name not in schema.names:
+            option = "--id-column" if name == ids else "--vector-column"
+            raise InputError(f"{path} has no column {name!r}, only {schema.names}; set {option}")
+        if len(schema.get_all_field_indices(name)) > 1:
+            raise InputError(f"{path} has several columns called {name!r}; rename them")
+    if commas := [name for name in vectors if "," in name]:
+        raise InputError(f"{path} has a comma in the name of its feature {commas[0]!r}; rename it")
+    return _Roles(vectors, ids, others)

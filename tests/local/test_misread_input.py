@@ -1,0 +1,208 @@
+"""Inputs that a library would read as something else. Each gives its own values, or is refused with the cause."""
+
+import datetime
+import uuid
+from pathlib import Path
+
+import kestrel
+import numpy as np
+import pandas as pd
+import polars as pl
+import pyarrow as pa
+import pyarrow.parquet as pq
+import pytest
+from kestrel import cli
+from kestrel.errors import InputError
+from kestrel.io.shards import PinnedInput
+from kestrel.io.source import Reading
+
+POINTS = np.random.default_rng(0).standard_normal((20, 6), np.float32)
+TABLE = pa.table({"id": range(20), "vector": list(POINTS)})
+
+
+@pytest.fixture(autouse=True)
+def _in_a_folder(tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+
+
+def written(text: str, name: str = "a.csv") -> str:
+    Path(name).write_text(text)
+    return name
+
+
+def assert_refused_here_and_on_ray(path: str, message: str):
+    for read in kestrel.knn, lambda path: PinnedInput([path], Reading()):
+        with pytest.raises(InputError, match=message):
+            read(path)
+
+
+@pytest.mark.parametrize("keep", [[], ["rules"]])
+def test_only_features_decide_how_features_are_written(keep):
+    feed = written('amount,rules\n"1,250","3,4"\n990,3\n')
+    with pytest.raises(InputError, match="line 2 has '1,250'"):
+        kestrel.knn(feed, vector_column="amount", keep=keep)
+
+
+@pytest.mark.parametrize(
+    ("cells", "kept"),
+    [
+        (["987654321098765.11", "2"], None),
+        (["1.000000000000000011", "2"], None),
+        (["1e-400", "2"], None),
+        (["1.1", "1.10"], None),
+        (["94103", "02134"], None),
+        (['"3,4"', "3"], ["3,4", "3"]),
+        (["20", "19.90"], [20, 19.9]),
+        (["", "late"], [None, "late"]),
+        (["0.30000000000000004", "1e-07"], [0.1 + 0.2, 1e-7]),
+    ],
+)
+def test_a_kept_column_has_one_exact_type_in_all_csv_files(cells, kept):
+    files = [written(f"x,own\n{at},{cell}\n", f"{at}.csv") for at, cell in enumerate(cells)]
+    assert kestrel.knn(files, keep="own").kept["own"].to_pylist() == (kept or cells)
+
+
+def test_a_kept_feature_of_a_csv_is_not_rounded():
+    given = [written("x,amount\n1,1234567.89\n2,19.99\n"), "out", "--vector-column=x,amount"]
+    assert cli.main(["knn", *given, "--keep=Amount"]) == cli.main(["verify", *given]) == 0
+    assert pq.read_table("out").sort_by("id")["Amount"].to_pylist() == [1234567.89, 19.99]
+
+
+def test_verify_leaves_out_of_the_points_what_the_queries_keep():
+    given = [written("x,y,amount\n1,2,3\n4,5,6\n"), "out", "--queries", "a.csv"]
+    assert cli.main(["knn", *given, "--keep=amount"]) == cli.main(["verify", *given]) == 0
+
+
+@pytest.mark.parametrize(
+    ("new", "spoil", "message"),
+    [
+        (pa.ipc.new_stream, lambda data: data * 2, "goes on after its stream ends"),
+        (pa.ipc.new_stream, lambda data: data[:-8], "lacks the end of its stream"),
+        (pa.ipc.new_stream, lambda data: data[:-50], "a.arrow is not an Arrow file, or is damaged"),
+        (pa.ipc.new_file, lambda data: data * 2, "joined end to end"),
+    ],
+)
+def test_arrow_files_that_were_joined_or_cut(new, spoil, message):
+    with new(sink := pa.BufferOutputStream(), TABLE.schema) as writer:
+        writer.write_table(TABLE, 10)
+    Path("a.arrow").write_bytes(spoil(sink.getvalue().to_pybytes()))
+    with pytest.raises(InputError, match=message):
+        kestrel.knn("a.arrow")
+
+
+@pytest.mark.parametrize(
+    "write", [pq.write_table, lambda table, path: pl.from_arrow(table).write_parquet(path)]
+)
+def test_parquet_files_that_were_joined(write):
+    write(TABLE, "a.parquet")
+    Path("b.parquet").write_bytes(Path("a.parquet").read_bytes() * 2)
+    assert_refused_here_and_on_ray("b.parquet", "joined end to end")
+
+
+def test_tensors_that_are_stored_in_another_order():
+    tensors = pa.FixedShapeTensorArray.from_numpy_ndarray(POINTS.reshape(20, 2, 3).transpose(0, 2, 1))
+    pq.write_table(table := pa.table({"vector": tensors}), "a.parquet")
+    assert_refused_here_and_on_ray("a.parquet", "permuted axes")
+    with pytest.raises(InputError, match="permuted axes"):
+        kestrel.knn(table)
+
+
+@pytest.mark.parametrize("name", ["none", "None"])
+def test_a_column_called_none_is_not_the_ids(name):
+    frame = pd.DataFrame({"x": [0, 1, 2], name: [10, 90, 11]})
+    frame.to_parquet("a.parquet")
+    for given in frame, written(frame.to_csv(index=False)):
+        assert kestrel.knn(given, 1, id_column=None).neighbors.tolist() == [[2], [2], [0]]
+    given = ["a.parquet", "out", "--id-column=none", "--vector-column=x"]
+    assert cli.main(["knn", *given]) == cli.main(["verify", *given]) == 0
+    assert sorted(pq.read_table("out")["id"].to_pylist()) == [0, 1, 2]
+    assert PinnedInput(["a.parquet"], Reading("none", "x")).is_numbered
+
+
+def test_a_lone_feature_is_matched_by_name():
+    with pytest.raises(InputError, match="only `queries` has 'hour'"):
+        kestrel.knn(written("amount\n1\n2\n"), queries=written("hour\n3\n", "b.csv"))
+
+
+@pytest.mark.parametrize("option", [{"id_column": "card"}, {"vector_column": [0, 1]}])
+def test_names_of_columns_are_not_ignored_beside_a_matrix(option):
+    np.save("a.npy", POINTS)
+    for given in POINTS, "a.npy":
+        with pytest.raises(InputError, match="a matrix has no names"):
+            kestrel.knn(given, **option)
+
+
+def test_values_to_keep_are_not_taken_for_their_names():
+    frame = pd.DataFrame(POINTS[:, :2], columns=["amount", "hour"])
+    for keep in 100 * frame[["amount"]], {"amount": range(20)}, pl.DataFrame({"amount": range(20)}):
+        with pytest.raises(InputError, match="`keep` holds values"):
+            kestrel.knn(frame, keep=keep)
+
+
+def test_objects_of_polars_matter_only_where_they_are_used():
+    frame = pl.DataFrame([{"x": 1.0 * row, "card": uuid.UUID(int=row)} for row in range(20)])
+    for points, keep in (frame, "card"), (POINTS, frame), (POINTS, {"card": frame["card"]}):
+        with pytest.raises(InputError, match="'card' holds Python objects"):
+            kestrel.knn(points, keep=keep)
+    assert len(kestrel.knn(frame, vector_column="x,x").ids) == 20
+
+
+def test_bytes_of_numpy_keep_their_zeros():
+    records = np.array([(1, b"\0a"), (2, b"b\0c")], [("x", "f4"), ("card", "S4")])
+    for points, keep in (records, "card"), (POINTS[:2], {"card": records["card"]}):
+        assert kestrel.knn(points, keep=keep).kept["card"].to_pylist() == [b"\0a", b"b\0c"]
+
+
+def test_months_of_pandas_do_not_become_numbers():
+    frame = pd.DataFrame({"vector": [[1.0], [2.0]], "month": pd.period_range("2027-01", periods=2, freq="M")})
+    assert kestrel.knn(frame, keep="month").kept["month"].to_pylist() == ["2027-01", "2027-02"]
+    frame.to_parquet("a.parquet")
+    with pytest.raises(InputError, match=r"'month' as pandas\.period"):
+        kestrel.knn("a.parquet", keep="month")
+
+
+def test_a_time_among_dates_does_not_lose_its_hour():
+    days = [datetime.date(2027, 1, 1), datetime.datetime.fromisoformat("2027-01-02 09:30")]
+    with pytest.raises(InputError, match="'day' make no column"):
+        kestrel.knn(POINTS[:2], keep={"day": days})
+
+
+@pytest.mark.parametrize("search", [kestrel.knn, kestrel.Index, kestrel.KNeighborsTransformer().fit])
+def test_numpy_neither_rounds_an_integer_nor_bares_a_masked_value(search):
+    for wide in 2**60 + 1, np.int64(2**60 + 1):
+        with pytest.raises(InputError, match=r"beyond 2\^53"):
+            search([(wide, 0.5), (0, 1.5)])
+    masked = np.ma.masked_greater(POINTS, 1)
+    for given in masked, list(masked):
+        with pytest.raises(InputError, match="has a masked"):
+            search(given)
+
+
+def test_a_series_of_records_has_the_ids_of_its_index():
+    series = pd.Series([{"x": 0, "y": 1}, {"x": 2, "y": 3}], pd.Index([70, 30], name="id"))
+    assert kestrel.knn(series).ids.tolist() == [70, 30]
+
+
+@pytest.mark.parametrize(
+    ("labels", "kind"),
+    [
+        (range(6), pd.DataFrame),
+        (pd.MultiIndex.from_product([["ab"], range(6)]), pd.DataFrame),
+        (list("uvwxyz"), pa.record_batch),
+    ],
+)
+def test_the_transformer_matches_labels_that_scikit_learn_passes_over(labels, kind):
+    frame = pd.DataFrame(POINTS, columns=labels)
+    fitted = kestrel.KNeighborsTransformer().fit(kind(frame))
+    assert fitted.kneighbors(kind(frame.iloc[:, ::-1]), 1)[1].ravel().tolist() == list(range(20))
+
+
+def test_what_pandas_users_pass_without_thinking():
+    frame, expected = pd.DataFrame(POINTS), kestrel.knn(POINTS).report["digest"]
+    for points, options in [
+        (frame.assign(terminal=["A7", 12] * 10), {"vector_column": frame.columns}),
+        (frame.astype(pd.SparseDtype("float32", 0)), {}),
+        (frame.join(pd.Series(range(20), name=6)), {"id_column": 6}),
+        (POINTS, {"keep": pd.Series(range(20), name="amount")}),
+    ]:
+        assert kestrel.knn(points, **options).report["digest"] == expected
