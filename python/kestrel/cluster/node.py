@@ -180,7 +180,13 @@ class NodeProcess:
             same_era = (
                 [Modified(keys.SET_BACK, set_back.modified if set_back else 0)] if is_users_etcd else []
             )
-            if not etcd.txn(same_era, [*joins, Delete(FAILING + node.name)], idempotent=True).succeeded:
+            # A request that was sent twice may land again at any time, and must not wipe out the node's notice.
+            key = NODES + node.name
+            joins.append(Delete(FAILING + node.name))
+            (joined,) = etcd.txn(
+                [Absent(key), *same_era], [*joins, Get(key)], [Get(key)], idempotent=True
+            ).reads
+            if not joined or joined[0].lease != context.session.id:
                 return
             self._context = context
             self._withdraw_notice()
@@ -248,18 +254,23 @@ class NodeProcess:
                 raise UnavailableError("etcd has only one voter so far")
 
     def _check_catalog(self) -> None:
-        """An etcd that was lost and founded again knows none of this node's files. Do not join one."""
+        """An etcd that was lost and founded again knows none of this node's files. Do not join one.
+
+        A restore is an operator's choice of catalog, though. The node then joins, and reports its files as orphans.
+        """
         path, read = self._node.dir / CATALOG_ID_FILE, [Get("identity")]
         founding = [Put("identity", os.urandom(16).hex()), Format(CURRENT).put(), *read]
         found = self._etcd.txn([Absent("identity")], founding, read, idempotent=True)
         identity = found.reads[0][0].value
         # Written twice, so that a damaged file is not mistaken for another catalog's.
         own = path.read_text(errors="replace").split() if path.exists() else []
-        if len(own) != 2 or own[0] != own[1]:
-            write_durably(path, f"{identity}\n{identity}\n")
-        elif own[0] != identity:
+        if own == [identity] * 2:
+            return
+        is_awaited = self._etcd.get(keys.unheard(self._node.name)) and self._enrolment.has_joined_before()
+        if len(own) == 2 and own[0] == own[1] and not is_awaited:
             remedy = "`kestrel restore` a backup, or empty the folder to give its files up"
             raise ConfigError(f"{self._node.dir} belongs to another catalog than the one in etcd: {remedy}")
+        write_durably(path, f"{identity}\n{identity}\n")
 
     def _ensure_supervisor(self) -> None:
         registry = self._registry

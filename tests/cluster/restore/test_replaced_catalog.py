@@ -308,3 +308,34 @@ def test_a_drain_that_is_undone_while_it_waits_for_the_hosts_does_not_succeed(st
     cluster.kestrel("drain", "node3", "--undo")
     _, said = drain.communicate()
     assert drain.returncode == 4 and "undone meanwhile" in said
+
+
+def test_a_catalog_that_was_restored_on_one_host_of_three_answers_once_it_has_a_second(
+    start_cluster, tmp_path
+):
+    cluster = start_cluster(3, lease_seconds=4)
+    ingest(cluster, "saved", 0)
+    cluster.kestrel("backup", tmp_path / "backup")
+    crash(cluster, "host1", "host2")
+    cluster.kestrel("restore", tmp_path / "backup", "--without", "host1", "host2")
+    commands = [("drop", "d", "saved"), ("batches", "d", "--cluster", cluster.dir / "read-only")]
+    for child in [cluster.popen(*command) for command in commands]:
+        assert "only one member" in child.communicate()[1] and child.returncode == 7
+    start_hosts(cluster, "host1")
+    until(lambda: not cluster.kestrel("etcd", "add", "host1", check=False).returncode)
+    assert batches(cluster) == ["saved"]
+
+
+def test_a_restore_takes_in_the_nodes_of_a_catalog_that_was_founded_anew(start_cluster, tmp_path):
+    cluster = start_cluster(2, lease_seconds=4)
+    cluster.kestrel("backup", tmp_path / "backup")
+    cluster.down()
+    for each in (*cluster.config.hosts.values(), *cluster.config.nodes.values()):
+        shutil.rmtree(each.dir)
+    cluster.kestrel("etcd", "found")
+    cluster.up()
+    ingest(cluster, "today", 0)
+    cluster.kestrel("restore", tmp_path / "backup", "--overwrite")
+    wait_for_nodes_on(cluster, ["host0", "host1"])
+    cluster.kestrel("orphans", "adopt", "--all")
+    assert batches(cluster) == ["today"]

@@ -22,6 +22,8 @@ from kestrel.runtime.member import Member
 
 _Members = dict[str, Member]
 _OPEN_FOLDERS = Get(keys.WRITING, prefix=True, keys_only=True)
+#: Written with every mark, and never deleted. So a request that lands late cannot bring back a mark that was undone.
+_LAST_DRAIN = "last-drain"
 #: The nodes may have other files to repair first, so the wait for one to move is this many times `stall_seconds`.
 _STALLS_MAX = 10
 #: In one pass, how often a file's list may change while it is being copied.
@@ -79,7 +81,9 @@ def drain(config: Config, etcd: Etcd, node: str, progress: Callable[[int], None]
 def undrain(config: Config, etcd: Etcd, node: str) -> None:
     """Lets a drained node take files and tasks again."""
     config = topology.whole(config, etcd)
-    etcd.delete(keys.draining(config.node(node).name))
+    while mark := etcd.get(keys.draining(config.node(node).name)):
+        # A request that went unanswered may land at any time, and must not undo a later drain.
+        etcd.txn([Modified(mark.key, mark.modified)], [Delete(mark.key)], idempotent=True)
     _wait_until_noted(config, etcd, config.node(node).host)
 
 
@@ -148,9 +152,12 @@ def _mark(etcd: Etcd, node: str) -> tuple[Entry, set[str]]:
     key = keys.draining(node)
     while True:
         # Two drains that each counted on the other's node must not both go ahead.
-        no_new_marks = Unchanged(keys.DRAINING, etcd.txn(then=[Get(key)]).revision)
+        revision = etcd.txn(then=[Get(key)]).revision
+        no_new_marks = [Unchanged(keys.DRAINING, revision), Unchanged(_LAST_DRAIN, revision, prefix=False)]
         _staying(etcd, node)
-        outcome = etcd.txn([no_new_marks], [Put(key, {}), Get(key), _OPEN_FOLDERS], idempotent=True)
+        outcome = etcd.txn(
+            no_new_marks, [Put(key, {}), Put(_LAST_DRAIN, node), Get(key), _OPEN_FOLDERS], idempotent=True
+        )
         if outcome.succeeded:
             (mark,), opened = outcome.reads
             return mark, {entry.key for entry in opened}

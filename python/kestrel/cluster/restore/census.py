@@ -13,8 +13,8 @@ from kestrel.cluster.etcd import Etcd, Get
 from kestrel.cluster.etcd.cold_start import latest_generation
 from kestrel.cluster.etcd.connection import lease_for_size
 from kestrel.cluster.etcd.disk import ARE_YOU_SURE, EtcdDisk, ask_host
-from kestrel.cluster.etcd.fence import Fence
-from kestrel.cluster.etcd.members import DESIRED_MEMBERS
+from kestrel.cluster.etcd.fence import RESTORED, Fence
+from kestrel.cluster.etcd.members import DESIRED_MEMBERS, members
 from kestrel.cluster.restore import exclusion, write_offs
 from kestrel.errors import KestrelError, UnavailableError
 
@@ -44,7 +44,7 @@ def doubt(config: Config, etcd: Etcd) -> str | None:
     if config.settings.etcd_endpoints:
         return None
     if not (write_offs.are_kept(config) or write_offs.are_kept(topology.whole(config, etcd))):
-        return None
+        return _lone_voter(config, etcd)
     gets = [Get(write_offs.LEFT_OUT, True), Get(write_offs.WRITTEN_OFF, True), Get(write_offs.AT_RESTORE)]
     gets += [Get(DESIRED_MEMBERS), Get(write_offs.COUNTS_BY, True), Get(topology.KEY)]
     left_out, published, at_restore, (desired,), counts, record = etcd.txn(then=gets).reads
@@ -73,6 +73,24 @@ def doubt(config: Config, etcd: Etcd) -> str | None:
     return (
         f"too many hosts are out of reach, and the catalog may have been restored on {', '.join(sorted(silent))}{partners}: "
         "start those that are off, or if they are gone for good and nobody restored it there, `kestrel etcd write-off HOST...`"
+    )
+
+
+def _lone_voter(config: Config, etcd: Etcd) -> str | None:
+    """Three hosts have room for only one catalog of two voters. One that was restored on a single host may be a second."""
+    if len(config.hosts) <= exclusion.VOTERS_MIN:
+        return None
+    if not etcd.list(RESTORED, fast=True):
+        return None
+    if config.secrets.read_only:  # It cannot ask for etcd's own list.
+        voters = len(etcd.txn(then=[Get(DESIRED_MEMBERS)]).reads[0][0].value["hosts"])
+    else:
+        voters = sum(not member.is_learner for member in members(config, etcd).values())
+    if voters >= exclusion.VOTERS_MIN:
+        return None
+    return (
+        "the restored catalog has only one member, and the old one may still run on the other hosts: "
+        "start a second host, and `kestrel etcd add HOST`"
     )
 
 

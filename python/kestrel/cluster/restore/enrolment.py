@@ -76,6 +76,10 @@ class Enrolment:
                 if seen != self._known:
                     self.enrol(context.etcd)
 
+    def has_joined_before(self) -> bool:
+        """Whether the node's folder shows that it is this cluster's, and no disk that another has used."""
+        return self._recall()[1] is not None
+
     def _recall(self) -> tuple[Topology, Proposal | None]:
         with contextlib.suppress(OSError, ValueError, TypeError, Garbled):
             # Written twice, so that damage is not taken for an edit of the cluster file.

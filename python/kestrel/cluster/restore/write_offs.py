@@ -9,7 +9,7 @@ from typing import NamedTuple
 from kestrel.cluster import web
 from kestrel.cluster.config import Config
 from kestrel.cluster.errors import Rejected
-from kestrel.cluster.etcd.client import Clause, Delete, Entry, Etcd, Get, Put
+from kestrel.cluster.etcd.client import Clause, Delete, Entry, Etcd, Get, Put, Unchanged
 from kestrel.cluster.etcd.cold_start import Report
 from kestrel.cluster.etcd.connection import connect, lease_for_size
 from kestrel.cluster.etcd.disk import ask_hosts
@@ -162,9 +162,14 @@ def write_off(config: Config, etcd: Etcd, hosts: Sequence[str]) -> None:
     """Takes a person's word that those control hosts are gone for good, and that no other catalog runs on them."""
     if others := [host for host in hosts if config.host(host) not in config.control_hosts]:
         raise InputError(f"only the first five hosts can be written off, and not {', '.join(others)}")
+    revision = etcd.txn().revision
     if up := ask_hosts(config, hosts):
         raise ConflictError(f"nothing was written off, since there is an answer from {', '.join(up)}")
-    etcd.txn(then=[write for host in set(hosts) for write in give_up(host)], idempotent=True)
+    # A request that went unanswered may land at any time, and must not write off a host that has returned since.
+    unchanged = [Unchanged(WRITTEN_OFF + host, revision, prefix=False) for host in hosts]
+    writes = [write for host in set(hosts) for write in give_up(host)]
+    if not etcd.txn(unchanged, writes, idempotent=True).succeeded:
+        write_off(config, etcd, hosts)
 
 
 def wait_until_written_off(config: Config, etcd: Etcd, host: str) -> None:

@@ -15,7 +15,7 @@ from kestrel.cluster.catalog import catalog, keys
 from kestrel.cluster.catalog.manifest import DurableFile
 from kestrel.cluster.config import Config
 from kestrel.cluster.errors import Rejected
-from kestrel.cluster.etcd import Clause, Entry, Etcd, Get, Session
+from kestrel.cluster.etcd import Absent, Clause, Entry, Etcd, Get, Session
 from kestrel.cluster.failures import explain
 from kestrel.cluster.membership import NODES_ASKED_AT_ONCE
 from kestrel.cluster.redundancy import Redundancy
@@ -143,12 +143,16 @@ class Upload:
 
     def _note(self, shards: int, *gets: Clause) -> list[list[Entry]]:
         note = {"dataset": self._dataset, "points": self._points.rows, "shards": shards}
-        # This cannot reopen a dead folder: etcd rejects it once the lease is gone.
+        # However late it lands, this reopens no folder that is sealed. etcd rejects it once the lease is gone.
+        unsealed = [Absent(keys.manifest(self.folder)), Absent(keys.discarded(self.folder))]
         opening = catalog.open_folder(self.folder, note, self._session.id)
         try:
-            return self._etcd.txn(then=[*opening, *gets], idempotent=True).reads
+            outcome = self._etcd.txn(unsealed, [*opening, *gets], idempotent=True)
         except Rejected:
             raise FolderLost from None
+        if not outcome.succeeded:
+            raise FolderLost
+        return outcome.reads
 
     def _sum(self, field: str, census: list[list[Entry]]) -> int:
         """Over the dataset's other batches, on their way or acknowledged."""
