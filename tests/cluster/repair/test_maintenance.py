@@ -284,3 +284,19 @@ def test_a_drain_ends_if_no_node_will_take_a_file(start_rig):
             assert command.wait(DRAIN_SECONDS) == 7 and "no other node has taken" in command.stderr.read()
         finally:
             command.kill()
+
+
+def test_a_job_that_needs_a_node_uses_it_once_its_drain_is_undone(start_rig):
+    rig = start_rig(3)
+    coordinator = rig.until(lambda: rig.etcd.get("coordinator")).value["node"]
+    drained, lost = rig.config.nodes.keys() - {coordinator}
+    rig.kestrel("drain", drained)
+    rig.client.ingest("cards", rig.points(1000))
+    hold = rig.arm("task.plan.start", "always hold")
+    rig.kestrel("run", "cards", "--job=night", "--k=3", "--detach")
+    rig.until(lambda: any(rig.cluster.dir.glob("node*/files/job-*/*")))
+    rig.kestrel("drain", drained, "--undo")
+    rig.kill(lost)
+    hold.unlink()
+    rig.until(lambda: rig.etcd.get("jobs/night").value["state"] != "running")
+    assert rig.etcd.get("jobs/night").value["state"] == "committed"

@@ -141,7 +141,8 @@ class Execution:
         ):
             for _ in steps:
                 driver.ending = driver.ending or early_check.ending
-                if is_over(job) or lacks_stand_in.is_set():
+                awaits_undrained = publisher.is_stalled and self._is_any_undrained(excluded)
+                if is_over(job) or lacks_stand_in.is_set() or awaits_undrained:
                     driver.has_successor = self._goes_on(job)
                     return
                 publisher.offer(driver)
@@ -215,6 +216,11 @@ class Execution:
         spared = staffing.spared(self._context, self._detector.live_nodes().values())
         draining = catalog.draining(self._etcd)
         return Excluded(tasks=draining | spared, files=draining)
+
+    def _is_any_undrained(self, excluded: Excluded) -> bool:
+        """Whether a node that was drained as this turn began is back. Only another turn can use it."""
+        live = self._detector.live_nodes()
+        return any(name in live and not live[name].member.notice_seconds for name in excluded.files)
 
     def _spec(self, snapshot: Snapshot, options: dict, excluded: Excluded) -> dict:
         """Raises `JobFailedError` if a worker is too small to plan the job, or no type holds all the ids."""
