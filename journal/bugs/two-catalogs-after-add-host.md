@@ -13,8 +13,9 @@ from the smallest that a suspect has told it. Asking that of every size that the
 
 Hosts that were *off* during both `add-host` and a restore begin nothing by themselves if their file has four hosts or more: a restarted host brings itself to a restored catalog as written off.
 
-**Left.** Hosts that still run on a file of three keep no notes. If etcd's members have moved to added hosts and two such hosts are restored on, `--without` a third that runs, nothing stops them.
-This comes from reading, and needs the restart that `add-host` asks for to have been skipped.
+A restore from a file of three does not know of added control hosts, to which etcd's members may have moved. Once a node remembers them, the restored catalog takes them for suspects.
+
+**Left.** Until that node has joined, such a catalog answers the commands that need no node. It acknowledges no batch and commits no job. This comes from reading.
 
 **Test.** `test_hosts_with_the_old_file_begin_no_catalog_beside_one_that_can_go_on` in `tests/cluster/restore/test_grown_cluster.py`, and `has_split_while_growing` in `test_exclusion_model.py`.
 

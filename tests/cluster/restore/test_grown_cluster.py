@@ -11,6 +11,7 @@ from tests.cluster.etcd.test_etcd_members import crash, start_hosts
 from tests.cluster.restore.test_replaced_catalog import (
     NEW,
     OLD,
+    OUT_OF_REACH,
     TOO_FEW,
     ingest,
     paused,
@@ -21,19 +22,26 @@ from tests.cluster.restore.test_replaced_catalog import (
 )
 
 
+def with_added_hosts(old, *numbers: int):
+    """The same cluster, by a second file that has those hosts too."""
+    new, config = copy.copy(old), old.config
+    new.file = old.dir / "grown.toml"
+    new.env = old.env | {"KESTREL_CLUSTER": str(new.file)}
+    for host, node in ((f"host{number}", f"node{number}") for number in numbers):
+        port = reserve_ports(HOST_PORTS + NODE_PORTS, old.dir)
+        config.hosts[host] = replace(config.hosts["host0"], name=host, port=port, dir=old.dir / host)
+        place = {"host": host, "port": port + HOST_PORTS, "dir": old.dir / node}
+        config.nodes[node] = replace(config.nodes["node0"], name=node, **place)
+    replace(config, path=new.file).save()
+    return new
+
+
 @pytest.fixture
 def clusters(start_cluster):
     """The same cluster by its file of five hosts, and by the one that has `host5` too."""
     old = start_cluster(5, lease_seconds=4)
     old.kestrel("backup", old.dir / "before")
-    new, config = copy.copy(old), old.config
-    new.file = old.dir / "grown.toml"
-    new.env = old.env | {"KESTREL_CLUSTER": str(new.file)}
-    port = reserve_ports(HOST_PORTS + NODE_PORTS, old.dir)
-    config.hosts["host5"] = replace(config.hosts["host4"], name="host5", port=port, dir=old.dir / "host5")
-    place = {"host": "host5", "port": port + HOST_PORTS, "dir": old.dir / "node5"}
-    config.nodes["node5"] = replace(config.nodes["node4"], name="node5", **place)
-    replace(config, path=new.file).save()
+    new = with_added_hosts(old, 5)
     start_hosts(new, "host5")
     try:
         wait_for_nodes_on(new, [*OLD, *NEW, "host5"])
@@ -76,3 +84,18 @@ def test_hosts_with_the_old_file_begin_no_catalog_beside_one_that_can_go_on(clus
     start_hosts(new, "host5")
     old.wait_for(lambda status: not status["may_be_replaced"])
     ingest(old, "restored", 100)
+
+
+def test_a_restore_by_a_file_of_three_does_not_overlook_added_control_hosts(start_cluster, tmp_path):
+    old = start_cluster(3, lease_seconds=4)
+    old.kestrel("backup", tmp_path / "backup")
+    start_hosts(new := with_added_hosts(old, 3, 4), *NEW)
+    try:
+        wait_for_nodes_on(new, [*OLD, *NEW])
+    finally:
+        take_away(new, *NEW)
+    old.kestrel("restore", tmp_path / "backup", "--overwrite")
+    wait_for_nodes_on(old, OLD)
+    assert try_ingest(old, tmp_path, OUT_OF_REACH).returncode == 7
+    new.kestrel("etcd", "write-off", *NEW)
+    ingest(old, "restored", 0)

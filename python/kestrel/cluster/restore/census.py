@@ -8,6 +8,7 @@ from collections.abc import Callable, Iterable, Iterator
 from concurrent.futures import ThreadPoolExecutor, as_completed
 
 from kestrel.cluster import membership, topology, web
+from kestrel.cluster.catalog import catalog, keys
 from kestrel.cluster.config import Config
 from kestrel.cluster.etcd import Etcd, Get
 from kestrel.cluster.etcd.cold_start import latest_generation
@@ -58,7 +59,12 @@ def doubt(config: Config, etcd: Etcd) -> str | None:
             "start every host, or if those are gone for good, `kestrel etcd write-off HOST...`"
         )
     silent, unsure, sure = {host.name for host in config.control_hosts}, set(), set()
-    written_off = write_offs.of_newcomers(config, at_restore) | write_offs.by_host(published)
+    written_off = write_offs.of_newcomers(config, at_restore)
+    if at_restore and written_off:
+        # The restoring host's file may have lacked hosts that the old catalog had. Those are no newcomers.
+        for host in catalog.unheard_hosts(etcd.list(keys.UNHEARD)):
+            written_off.pop(host, None)
+    written_off |= write_offs.by_host(published)
     with contextlib.closing(
         _hosts_that_know_nothing_newer(config, etcd, desired.value["generation"])
     ) as hosts:
