@@ -183,12 +183,16 @@ def _vouch(arguments: argparse.Namespace) -> None:
 
 
 def _ctl(arguments: argparse.Namespace) -> int:
-    from kestrel.cluster import etcd
+    from kestrel.cluster import etcd, topology
     from kestrel.cluster.etcd import ctl as etcd_ctl
     from kestrel.cluster.etcd import members as etcd_members
 
     config = _config(arguments)
-    hosts = list(etcd_members.members(config, etcd.connect(config)))
+    catalog = etcd.connect(config)
+    if not etcd_members.members(config, catalog).keys() <= config.hosts.keys():
+        # Only then, since this command must work while etcd refuses reads.
+        config = topology.whole(config, catalog)
+    hosts = list(etcd_members.members(config, catalog))
     return min(1, abs(etcd_ctl.etcdctl(config, hosts, arguments.arguments).returncode))
 
 

@@ -4,10 +4,11 @@ import json
 import random
 
 from kestrel.cluster.catalog import keys
-from kestrel.cluster.catalog.manifest import DurableFile, Manifest, Result, unpack
+from kestrel.cluster.catalog.manifest import DurableFile, Manifest, Result
 from kestrel.cluster.catalog.records import Job
 from kestrel.cluster.etcd.connection import OUTSIDE_REQUEST_BYTES_MAX, OWN_REQUEST_BYTES_MAX
 from kestrel.cluster.jobs.commit import commit_writes
+from kestrel.cluster.packing import unpack
 
 
 def test_the_largest_job_commits_within_either_limit_and_loses_only_spans():

@@ -10,8 +10,9 @@ import numpy as np
 import pyarrow as pa
 from kestrel import errors
 from kestrel.cluster.catalog import catalog, keys
-from kestrel.cluster.catalog.manifest import Manifest, is_shard, pack
+from kestrel.cluster.catalog.manifest import Manifest, is_shard
 from kestrel.cluster.etcd import Session
+from kestrel.cluster.packing import pack
 from kestrel.cluster.verify.service import REQUESTS, VERIFIER
 from kestrel.cluster.verify.stored import Access
 from kestrel.core.system import Process

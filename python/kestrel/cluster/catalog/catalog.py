@@ -23,13 +23,12 @@ from kestrel.cluster.catalog.manifest import (
     Snapshot,
     is_shard,
     oldest_first,
-    pack,
-    unpack,
     with_current_copies,
 )
 from kestrel.cluster.errors import Garbled, Inconsistent, NoSuchJob
 from kestrel.cluster.etcd import Absent, Clause, Delete, Entry, Etcd, Exists, Get, Outcome, Put, majority
 from kestrel.cluster.etcd.fence import RESTORED
+from kestrel.cluster.packing import pack, unpack
 from kestrel.errors import JobFailedError, NotCommittedError, NotFoundError
 
 #: The revision of a batch that is adopted as dropped. It is later than every snapshot, so none includes it.

@@ -8,7 +8,7 @@ from dataclasses import dataclass, replace
 from functools import cache
 
 from kestrel.cluster.catalog import catalog, keys, records
-from kestrel.cluster.catalog.manifest import Batch, Result, oldest_first, unpack
+from kestrel.cluster.catalog.manifest import Batch, Result, oldest_first
 from kestrel.cluster.errors import Garbled, Inconsistent
 from kestrel.cluster.etcd import (
     Clause,
@@ -21,6 +21,7 @@ from kestrel.cluster.etcd import (
     Unchanged,
     majority,
 )
+from kestrel.cluster.packing import unpack
 from kestrel.errors import ConflictError, DataLostError, InputError, NotFoundError
 
 log = logging.getLogger(__name__)

@@ -1,14 +1,12 @@
 """The records that the catalog keeps in etcd, and their encodings."""
 
-import base64
-import json
-import zlib
 from collections.abc import Iterable
 from dataclasses import asdict, dataclass, field, replace
 from typing import NamedTuple, Self
 
 from kestrel.cluster import schema
 from kestrel.cluster.errors import Garbled
+from kestrel.cluster.packing import pack, unpack
 from kestrel.core import batch_order
 from kestrel.core.result_format import ENGINE_ID_TYPE, common_id_type
 from kestrel.errors import KestrelError
@@ -16,19 +14,6 @@ from kestrel.errors import KestrelError
 FORMAT_VERSION = 1
 #: What an error calls a record whose key is not at hand.
 _UNNAMED = "of a batch, a result or their files"
-
-
-def pack(value: object) -> str:
-    """Compresses JSON that might not otherwise fit in a transaction."""
-    return base64.b64encode(zlib.compress(json.dumps(value, separators=(",", ":")).encode(), 3)).decode()
-
-
-def unpack(text: str):
-    """The value that `pack` was given, as JSON reads it."""
-    try:
-        return json.loads(zlib.decompress(base64.b64decode(text)))
-    except (ValueError, zlib.error):
-        raise Garbled.of(_UNNAMED) from None
 
 
 class DurableFile(NamedTuple):

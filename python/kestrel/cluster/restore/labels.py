@@ -23,11 +23,12 @@ from pathlib import Path
 from kestrel._native import StoreClient, StoreError, read_uncached
 from kestrel.cluster import membership
 from kestrel.cluster.catalog import catalog, keys
-from kestrel.cluster.catalog.manifest import Batch, Manifest, Result, unpack
+from kestrel.cluster.catalog.manifest import Batch, Manifest, Result
 from kestrel.cluster.config import Node
 from kestrel.cluster.disk import Disk
 from kestrel.cluster.etcd import Absent, Clause, Entry, Etcd, Get, Put
 from kestrel.cluster.failures import explain
+from kestrel.cluster.packing import unpack
 from kestrel.cluster.redundancy import Redundancy
 from kestrel.cluster.restore.removals import Removals
 from kestrel.core.files import write_durably
