@@ -206,3 +206,17 @@ def test_what_pandas_users_pass_without_thinking():
         (POINTS, {"keep": pd.Series(range(20), name="amount")}),
     ]:
         assert kestrel.knn(points, **options).report["digest"] == expected
+
+
+def test_an_empty_list_of_queries_is_not_a_search_of_the_points():
+    with pytest.raises(InputError, match="list of paths is empty"):
+        kestrel.knn_on_ray("a.parquet", "out", queries=[])
+
+
+def test_what_a_result_keeps_is_no_feature_when_new_points_are_scored():
+    frame = pd.DataFrame(POINTS, columns=list("uvwxyz")).assign(amount=2.5)
+    assert (
+        cli.main(["knn", written(frame.to_csv(index=False)), "out", "--k=3", "--scores", "--keep=amount"])
+        == 0
+    )
+    assert cli.main(["score", "./out", "a.csv", "--points=a.csv"]) == 0

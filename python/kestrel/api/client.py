@@ -85,7 +85,7 @@ class Client:
         """
         options = {"id_column": id_column, "vector_column": vector_column, "round_float64": round_float64}
 
-        def add(given, stamp: str = "") -> ingest.Acknowledgement:
+        def add(given, keep, stamp: str = "") -> ingest.Acknowledgement:
             with inputs.opened(given, ids, metric=metric, keep=keep, **options) as source:
                 return ingest.ingest(
                     self._config,
@@ -101,14 +101,10 @@ class Client:
         if not paths or not all(isinstance(path, str | os.PathLike) for path in paths):
             if reject_to:
                 raise InputError("reject_to sets rows of files aside; filter points in memory yourself")
-            return add(points).batch
-        vectors = vector_column if isinstance(vector_column, str) else ",".join(map(str, vector_column))
-        reading, names = (
-            Reading(id_column or "", vectors, round_float64, metric),
-            [keep] if isinstance(keep, str) else keep,
-        )
+            return add(points, keep).batch
+        reading = Reading.of(id_column, vector_column, round_float64, metric)
         rejects = Rejects(reject_to, max_rejects, warnings.warn) if reject_to else None
-        feed = Feed(dataset, batch, paths, reading, names, rejects)
+        feed = Feed(dataset, batch, paths, reading, inputs.names_in(keep), rejects)
         if not (answer := ingest_feed(self._config, self._etcd, feed, add)):
             warnings.warn(EMPTY_FEED, stacklevel=2)
         return answer and answer.batch

@@ -51,7 +51,7 @@ def knn(
     ----------
     points : array of shape (n, dim), Arrow table, path, or list of paths
         Of 1 to 4,096 dimensions, in any type of float or integer. A table is anything that offers an Arrow
-        stream, such as a pandas or Polars frame, or a list of dicts, namedtuples or pandas series.
+        stream, such as a pandas or Polars frame, or a sequence of rows with names, such as dicts.
         It has a column of lists, or else a column for each feature, and may have a column of ids.
         Paths name Parquet, .npy, .fvecs or .fbin files or folders of them, or CSV or Arrow files.
     k : int
@@ -69,7 +69,8 @@ def knn(
     id_column, vector_column : str
         The names of a table's columns, in any letter case. `vector_column` may also be a list, with a
         column for each feature. One that looks like an id or an index is a feature only if it is in that list.
-        With `id_column=None` the rows are numbered, even if a column is called "id".
+        With `id_column=None` the rows are numbered, even if a column is called "id". Names are refused
+        if no input has columns.
     round_float64 : bool
         Round the points and the queries to float32, and give the exact lists of those. Without it, float64 in memory
         is searched with its own values, and in a file, a value that float32 would change is refused.

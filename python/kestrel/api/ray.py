@@ -6,6 +6,8 @@ from collections.abc import Sequence
 
 from kestrel.core import units
 from kestrel.core.options import JobOptions, whole_number
+from kestrel.errors import InputError
+from kestrel.io.inputs import names_in
 from kestrel.io.lake import store
 from kestrel.io.source import Reading
 from kestrel.ray.job import run_job
@@ -77,8 +79,8 @@ def knn_on_ray(
         address=address,
         resources=Resources(workers, threads, memory, float(wait_seconds), scratch),
         reading=Reading.of(id_column, vector_column, round_float64, metric),
-        queries=_listed(queries or []),
-        keep=[keep] if isinstance(keep, str) else keep,
+        queries=() if queries is None else _listed(queries),
+        keep=names_in(keep),
     )
     for warning in filter(None, [report["plan"]["warning"], report.get("warning")]):
         warnings.warn(warning, stacklevel=2)
@@ -86,4 +88,6 @@ def knn_on_ray(
 
 
 def _listed(paths: Paths) -> Sequence[str | os.PathLike]:
-    return [paths] if isinstance(paths, str | os.PathLike) else paths
+    if not (listed := [paths] if isinstance(paths, str | os.PathLike) else list(paths)):
+        raise InputError("a list of paths is empty; name at least one file")
+    return listed

@@ -93,9 +93,9 @@ def _ingest(arguments) -> None:
     config, etcd = shared.connect(arguments, gated=arguments.if_changed)
     reading = shared.reading(arguments)
 
-    def add(given, stamp):
-        with copies.of_inputs(given, reading[:2], arguments.keep) as paths:
-            source = shared.open_input(arguments, paths, arguments.keep, arguments.first_id)
+    def add(given, keep, stamp):
+        with copies.of_inputs(given, reading[:2], keep) as paths:
+            source = shared.open_input(arguments, paths, keep, arguments.first_id)
             try:
                 show = lambda rows: _status(f"stored {rows:,} of {source.points.rows:,} points")
                 return ingest(

@@ -1,7 +1,7 @@
 """Which column of a table a name stands for, which columns are features, and how two inputs' features line up."""
 
 import re
-from collections.abc import Container, Iterable, Sequence
+from collections.abc import Container, Iterable, Mapping, Sequence
 from typing import TYPE_CHECKING
 
 from kestrel.errors import InputError
@@ -40,6 +40,17 @@ _LIKE_AN_ID_OR_A_MEASURE = re.compile(
 )
 #: A message lists this many names at most.
 _NAMES_SHOWN = 8
+
+
+class AsText(str):
+    """The name of a kept column that a dataset or a result holds as text, so that a CSV's cells are not taken for numbers."""
+
+    __slots__ = ()
+
+
+def typed_as(keep: Iterable[str], types: Mapping[str, str]) -> list[str]:
+    """The names to `keep`, marked where `types` has text."""
+    return [AsText(name) if types.get(name) == "string" else name for name in keep]
 
 
 def fold(name: str) -> str:
@@ -85,7 +96,11 @@ def named(vector_column: str | int | Sequence[str | int]) -> list[str]:
     """The names in a `vector_column`."""
     if not isinstance(vector_column, Iterable):
         return [str(vector_column)]
-    return vector_column.split(",") if isinstance(vector_column, str) else list(map(str, vector_column))
+    return (
+        vector_column.split(",")
+        if isinstance(vector_column, str)
+        else [name if isinstance(name, str) else str(name) for name in vector_column]
+    )
 
 
 def of_vectors(

@@ -9,7 +9,7 @@ from typing import NamedTuple
 
 from kestrel.core.files import sync
 from kestrel.errors import InputError, NotFoundError
-from kestrel.io.lake import listing, store
+from kestrel.io.lake import conversion, listing, store
 
 #: How many bad rows a feed may have, unless the user says.
 REJECTS_DEFAULT = 100
@@ -47,7 +47,13 @@ def _is_empty(path: str) -> bool:
             return _MARKERS.issuperset(os.listdir(url))
         names = {each.url[len(url) + 1 :] for each in store.below(url)} - {""}
         return "_SUCCESS" in names and names <= _MARKERS
-    return not any(listing.matrix_suffix(file.object) or pinning.ParquetRows(file).rows for file in files)
+
+    def has_rows(file: pinning.PinnedFile) -> bool:
+        if conversion.has_suffix(file.object.url):
+            return not conversion.has_no_rows(file.object)
+        return bool(listing.matrix_suffix(file.object) or pinning.ParquetRows(file).rows)
+
+    return not any(map(has_rows, files))
 
 
 def stamp(paths: Sequence[str | os.PathLike[str]], options: Sequence[object]) -> str:

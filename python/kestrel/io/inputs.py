@@ -38,12 +38,12 @@ def opened(
     """
     vector_column = vector_column if isinstance(vector_column, str) else columns.named(vector_column)
     reading = Reading.of(id_column, vector_column, round_float64, metric)
-    leave_out = _names(leave_out)
+    leave_out = names_in(leave_out)
     paths = [points] if isinstance(points, str | os.PathLike) else points
     if isinstance(paths, list | tuple) and paths and all(isinstance(p, str | os.PathLike) for p in paths):
         if ids is not None:
             raise InputError("files carry their own ids; leave `ids` out")
-        keep = _names(keep)
+        keep = names_in(keep)
         with copies.of_inputs(paths, reading[:2], keep, leave_out) as local_paths:
             if len(local_paths) > len(paths):  # A glob or a bucket's folder has been listed.
                 reading = reading._replace(trusted_order="none")
@@ -52,7 +52,7 @@ def opened(
 
     @functools.cache
     def named() -> set[str]:
-        return set(map(columns.fold, [*reading[:2], *columns.named(vector_column), *_names(keep)]))
+        return set(map(columns.fold, [*reading[:2], *columns.named(vector_column), *names_in(keep)]))
 
     def is_used(name: str) -> bool:
         return columns.fold(name) in named() or (are_all_features and name not in leave_out)
@@ -62,10 +62,10 @@ def opened(
         yield _of_matrix(points, ids, keep, reading)
     else:
         is_series = hasattr(points, "iloc") and points.ndim == 1
-        yield _of_table(table, ids, _names(keep), leave_out, reading, vector_column, is_series)
+        yield _of_table(table, ids, names_in(keep), leave_out, reading, vector_column, is_series)
 
 
-def _names(given) -> list[str]:
+def names_in(given) -> list[str]:
     """The names in a `keep` beside an input that has columns."""
     if isinstance(given, Mapping) or hasattr(given, "iloc") or hasattr(given, "__arrow_c_stream__"):
         raise InputError(
@@ -76,6 +76,10 @@ def _names(given) -> list[str]:
 
 def _of_matrix(points, ids, keep, reading: Reading) -> Source:
     source, kept = from_memory(points, ids, round_float64=reading.round_float64, metric=reading.metric), None
+    if (count := len(columns.named(reading.vector_column))) not in (1, source.dim):
+        raise InputError(
+            f"vector_column names {count} features of {source.dim}, but a matrix has no names to choose by"
+        )
     if not isinstance(keep, list | tuple) or keep:
         table = frames.of_columns(keep)
         kept = _kept(source, table, table.column_names, reading.id_column, has_key=False)

@@ -27,7 +27,7 @@ from kestrel.io.lake.contents import Contents
 from kestrel.io.lake.listing import RAW_TYPES, REQUESTS_AT_ONCE
 from kestrel.io.lake.pinning import PinnedFile
 from kestrel.io.sharding import shard_bounds
-from kestrel.io.source import Reading, keeps_any
+from kestrel.io.source import Reading, keeps_any, refuse_unused_option
 from kestrel.io.vectors import as_lists
 
 #: How many shards the driver holds, if it has to read them itself.
@@ -149,6 +149,8 @@ class PinnedInput:
             raise InputError(f"{', '.join(self.names)} has no rows; give at least one point")
         self.files, counts, ids = zip(*with_rows, strict=True)
         kinds = {(each.is_numbered, each.has_key): file.object.url for file, _, each in with_rows if each}
+        #: See `Source`.
+        self.unused_option = "" if kinds else reading.column_option()
         if len(kinds) > 1:
             raise InputError(
                 f"column {reading.id_column!r} is not of one kind in {' and '.join(kinds.values())}; "
@@ -288,6 +290,7 @@ class JobInput:
 
     def __init__(self, points: PinnedInput, queries: PinnedInput | None, options: JobOptions):
         self.points, self.queries, self.inputs = points, queries, [points, *filter(None, [queries])]
+        refuse_unused_option(points, queries)
         self.id_type: str = joint_id_type(points, queries, options) if queries else points.id_type
         #: Each shard's input, and its number there.
         self._shards: list[tuple[PinnedInput, int]] = []

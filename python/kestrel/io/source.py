@@ -70,7 +70,7 @@ class Source(NamedTuple):
         return remark_on_numbering(self.kept) if self.is_numbered else None
 
 
-def refuse_unused_option(*sources: Source | None) -> None:
+def refuse_unused_option(*sources) -> None:
     """Raises `InputError` if columns were named, and none of these inputs has any."""
     if all(options := [source.unused_option for source in sources if source]):
         raise InputError(
@@ -141,6 +141,9 @@ def open_files(
     def with_features(ordered: tuple[str, ...]) -> Source:
         return open_files(paths, reading._replace(vector_column=",".join(ordered)), keep, first_id)
 
+    # Where an earlier release overlooked the ids, an ingest needs the number to recognise that batch.
+    if first_id and not (points.is_numbered or any(map(_is_matrix, names)) or was_numbered()):
+        raise InputError("--first-id numbers rows, but these have ids; leave it out, or add --id-column none")
     unused = "" if table else reading.column_option()
     return Source(points, kept, is_numbered, was_numbered, features, with_features, first_id, None, unused)
 

@@ -46,7 +46,9 @@ def score(result: RowReader, new: Any, points: Any, keep: Any, reading: dict[str
         if points is not None:
             old = stack.enter_context(own_points.opened(result, points, reading))
             features, shards = old.features or features, old.shards()
-        source = stack.enter_context(inputs.opened(new, metric=metric, keep=keep, **reading))
+        source = stack.enter_context(
+            inputs.opened(new, metric=metric, keep=keep, leave_out=list(report.get("kept", ())), **reading)
+        )
         source = source.matched_to(features, result.name, "the new points")
         queries, k = source.points, min(report["k"], report["points"])
         if queries.dim != report["dim"]:

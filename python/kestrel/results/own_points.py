@@ -48,7 +48,12 @@ def opened(result: RowReader, points: Any, reading: dict[str, Any]) -> Iterator[
 
         def source_of(given: Any) -> Source:
             source: Source = stack.enter_context(
-                inputs.opened(given, metric=report.get("metric", "euclidean"), **reading)
+                inputs.opened(
+                    given,
+                    metric=report.get("metric", "euclidean"),
+                    leave_out=list(report.get("kept", ())),
+                    **reading,
+                )
             )
             return source.matched_to(report.get("features", ()), result.name, "--points")
 

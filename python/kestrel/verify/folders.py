@@ -18,8 +18,8 @@ import pyarrow.parquet as pq
 from kestrel.core.options import SCORINGS
 from kestrel.core.parallel import in_parallel
 from kestrel.errors import InputError, NotFoundError, WrongResultError
-from kestrel.io import file_order, kept_files, keys
-from kestrel.io.columns import find, in_order_of, of_ids, of_kept
+from kestrel.io import drift, file_order, kept_files, keys
+from kestrel.io.columns import find, in_order_of, of_ids, of_kept, typed_as
 from kestrel.io.kept import KEY_NAME, RESERVED_NAMES, is_key
 from kestrel.io.lake import conversion, store
 from kestrel.io.lake.listing import MATRIX_SUFFIXES, RAW_TYPES, SUFFIXES, local_files, partition_values
@@ -99,6 +99,8 @@ class _KeptValues:
 
     piece: _RowGroups
     names: Sequence[str]
+    #: The type to which a dataset has cast each, as its report words it.
+    types: Sequence[str] = ()
 
     @property
     def rows(self) -> int:
@@ -121,6 +123,9 @@ class _KeptValues:
                 own[name] if name in own else pa.repeat(pa.scalar(folders[name], pa.string()), len(batch))
                 for name in names
             ]
+            for at, kind in enumerate(map(drift.parse_type, self.types)):
+                if kind is not None and (cast := drift.exact_cast(values[at], kind)) is not None:
+                    values[at] = cast
             yield pa.record_batch([batch.column(0), *values], ["id", *self.names])
 
 
@@ -268,9 +273,14 @@ def check_folder(
             also = f"; if the input was rounded to float32, {other}" * (str(other) != str(fault))
             raise WrongResultError(f"{fault}{also}") from None
     if names := _kept_sources(rows, columns[0], _other_columns(out), report):
-        sides = (rows, list(names.values())), (results, list(names))
+        types = (
+            [report["kept"].get(name, "") for name in names]
+            if "batches" in report and report.get("kept")
+            else []
+        )
+        given = [_KeptValues(piece, list(names.values()), types) for piece in rows]
         with naming_ids(claims.is_signed):
-            check_kept(*([_KeptValues(piece, own) for piece in pieces] for pieces, own in sides), list(names))
+            check_kept(given, [_KeptValues(piece, list(names)) for piece in results], list(names))
     needs_links = not (effort.quick or has_radius)
     if needs_links and asked:
         with naming_ids(claims.is_signed):
@@ -293,7 +303,7 @@ def _columns_of(
 
 def kept_names(out: str | os.PathLike) -> list[str]:
     """The columns that a result's report says it keeps."""
-    return list(_report(out).get("kept", ()))
+    return typed_as(kept := _report(out).get("kept", {}), kept)
 
 
 def _other_columns(out: str | os.PathLike) -> list[str]:

@@ -13,7 +13,8 @@ from kestrel.cluster.restore import gate
 from kestrel.cluster.restore.removals import was_removed
 from kestrel.cluster.storage.ingest import Acknowledgement, vouch
 from kestrel.errors import ConflictError, InputError, NotFoundError
-from kestrel.io import feeds
+from kestrel.io import columns, feeds
+from kestrel.io.lake import conversion
 from kestrel.io.source import Reading
 
 EMPTY_FEED = "the input has no rows, so no batch was added"
@@ -40,9 +41,9 @@ class Feed(NamedTuple):
 
 
 def ingest_feed(
-    config: Config, etcd: Etcd, feed: Feed, add: Callable[[Paths, str], Acknowledgement]
+    config: Config, etcd: Etcd, feed: Feed, add: Callable[[Paths, Sequence[str], str], Acknowledgement]
 ) -> Acknowledgement | None:
-    """Calls `add` with the feed, or with `rejects`, with its good rows, and with its stamp.
+    """Calls `add` with the feed, or with `rejects`, with its good rows; with the columns to keep; and with its stamp.
 
     Returns None if the feed has no rows at all, and there is no batch of its name.
     """
@@ -50,13 +51,18 @@ def ingest_feed(
     stamp = feed.stamp()
     # This comes first too, since a feed that is cleared while it is read was not empty.
     was_empty = feeds.is_empty(feed.paths)
+    keep = feed.keep
+    if keep and any(map(conversion.has_suffix, feed.paths)):
+        datasets.check_name("dataset", feed.dataset)
+        for stored in datasets.batches_so_far(etcd, feed.dataset)[0]:
+            keep = columns.typed_as(keep, stored.kept)
     try:
         if not feed.rejects:
-            return add(feed.paths, stamp)
+            return add(feed.paths, keep, stamp)
         from kestrel.io.rejects import sifted
 
-        with sifted(feed.paths, feed.reading, feed.keep, feed.rejects) as good:
-            return add(good, stamp)
+        with sifted(feed.paths, feed.reading, keep, feed.rejects) as good:
+            return add(good, keep, stamp)
     except (InputError, NotFoundError):
         if not (was_empty and feeds.is_empty(feed.paths)):
             raise

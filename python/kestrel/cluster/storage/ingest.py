@@ -22,7 +22,7 @@ from kestrel.cluster.storage.reading import SealedFolder
 from kestrel.cluster.storage.upload import FolderLost, Upload, takers
 from kestrel.errors import ConflictError, InputError, UnavailableError
 from kestrel.io import columns, kept_files
-from kestrel.io.source import Source
+from kestrel.io.source import Source, refuse_unused_option
 
 #: An ingest that is silent for this long loses its folder, and starts again if it wakes.
 _LEASE_SECONDS = 10
@@ -76,6 +76,7 @@ def ingest(
     datasets.check_name("dataset", dataset)
     if name is not None:
         datasets.check_name("batch", name)
+    refuse_unused_option(source)
     takers(etcd)
     offer = None
     with contextlib.ExitStack() as stack:

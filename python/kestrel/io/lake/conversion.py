@@ -114,17 +114,21 @@ def refuse_joined(path: str, source: store.Reader, magic: bytes, stop: int) -> N
             raise InputError(f"{path} is several files joined end to end; give each as a file of its own")
 
 
+def has_suffix(path: str | os.PathLike[str]) -> bool:
+    """Whether this path, URL or glob names CSV or Arrow files."""
+    return os.fspath(path).lower().endswith(_CSV_SUFFIXES + _ARROW_SUFFIXES)
+
+
 def is_needed(path: str | os.PathLike[str]) -> bool:
     """Whether this is a file that the engine reads only once it is converted."""
-    has_suffix = os.fspath(path).lower().endswith(_CSV_SUFFIXES + _ARROW_SUFFIXES)
-    return has_suffix and not isinstance(path, ConvertedFile) and os.path.isfile(path)
+    return has_suffix(path) and not isinstance(path, ConvertedFile) and os.path.isfile(path)
 
 
-def has_no_rows(path: str) -> bool:
+def has_no_rows(found: store.Object) -> bool:
     """Whether such a file has columns, and nothing under them. A lone line of text, such as an error's, is not that."""
-    if os.path.getsize(path) > _EMPTY_BYTES_MAX:
+    if found.size > _EMPTY_BYTES_MAX:
         return False
-    file, _ = _open(path, Path())
+    file, _ = _open(found)
     return (len(file.schema) > 1 or file.schema.names == ["vector"]) and file.is_empty()
 
 
@@ -142,7 +146,8 @@ def to_parquet(
 
     opened, numbers = [], {name: list[pa.Array]() for name in [names[0], *keep]}
     for path, target in targets.items():
-        file, copy = _open(path, target)
+        copy = ConvertedFile(target)
+        file, copy.require_unchanged = _open(store.on_disk(path, os.stat(path)))
         roles = _choose(path, file.schema, names, keep, leave_out)
         if names[1] == "vector" and list(map(columns.fold, roles.vectors)) != ["vector"]:
             copy.features = tuple(roles.vectors)
@@ -152,6 +157,7 @@ def to_parquet(
                 numbers[name] += file.numbers(own)
         opened.append((path, file, copy, roles))
     types = {name: lossless_type(cells, name == names[0]) for name, cells in numbers.items()}
+    types |= {name: pa.string() for name in keep if isinstance(name, columns.AsText)}
     for path, file, copy, roles in opened:
         others = {
             own: types[name] if isinstance(file, CsvFile) else kept_type(file.schema.field(own), path)
@@ -162,21 +168,17 @@ def to_parquet(
     return {path: copy for path, _, copy, _ in opened}
 
 
-def _open(path: str, target: Path) -> "tuple[CsvFile | _ArrowFile, ConvertedFile]":
+def _open(found: store.Object) -> "tuple[CsvFile | _ArrowFile, Callable[[], None]]":
+    """The file, and a check that it still has the bytes that were read."""
     from kestrel.io.csv_files import CsvFile
 
-    found, copy = store.on_disk(path, os.stat(path)), ConvertedFile(target)
-    contents = Contents([found])
-    source, copy.require_unchanged = (
-        store.Reader(found, contents.blocks[found.url]),
-        contents.require_unchanged,
-    )
+    path, contents = found.url, Contents([found])
+    source = store.Reader(found, contents.blocks.get(path))
     if not path.lower().endswith(_CSV_SUFFIXES):
-        return _ArrowFile(path, source), copy
+        return _ArrowFile(path, source), contents.require_unchanged
     try:
-        return CsvFile(
-            path, io.TextIOWrapper(io.BufferedReader(source, _READ_BYTES), "utf-8-sig", newline="")
-        ), copy
+        with io.TextIOWrapper(io.BufferedReader(source, _READ_BYTES), "utf-8-sig", newline="") as lines:
+            return CsvFile(path, lines), contents.require_unchanged
     except UnicodeDecodeError:
         raise InputError(f"{path} is not UTF-8; save it as CSV in UTF-8") from None
 

@@ -1,0 +1,15 @@
+# An open quote in a CSV swallowed the rows below it
+
+**Found by.** An independent check of inputs.
+
+**How it showed.** One cell `"Big Al` left 41 rows of 100, with exit 0.
+
+**Cause.** Arrow takes the end of the file for a closing quote.
+
+**Fix.** Python's strict `csv` reader splits the text, and its errors name the line. Two stray quotes make valid CSV, so a cell of several
+lines is also refused if its last line has the form of a whole row. The strict reader refuses a space after a closing quote, which ordinary
+files have, so such spaces are removed first.
+
+**Test.** `test_doubtful_csv_is_refused_with_its_cause` in `tests/local/test_ordinary_input.py`.
+
+**Cost.** Reading is slower: see `journal/designs/reading-input.md`. A cell such as `"Big Al" Shop` is refused, where it lost its quotes.

@@ -1,0 +1,45 @@
+"""A feed takes the kept types of its dataset, and `verify` knows that."""
+
+import pyarrow.parquet as pq
+import pytest
+
+
+def test_days_whose_values_look_different_are_taken_unchanged_and_verified(rig, tmp_path):
+    days = {"a": ["02134,late,19.99"], "b": ["94103,1.50,20"], "c": ["10001,,7.5"], "quiet": []}
+    feeds = [tmp_path / f"{day}.csv" for day in days]
+    for at, (feed, rows) in enumerate(zip(feeds, days.values(), strict=True)):
+        feed.write_text("\n".join(["id,x,zip,note,amount", *(f"{at},{at},{row}" for row in rows)]))
+        rig.kestrel("ingest", "days", feed, "--keep=zip,note,amount")
+    rig.client.run("days", "days", 1)
+    rig.kestrel("export", "days", tmp_path / "out")
+    assert pq.read_table(tmp_path / "out").sort_by("id").select(["zip", "note", "amount"]).to_pydict() == {
+        "zip": ["02134", "94103", "10001"],
+        "note": ["late", "1.50", None],
+        "amount": [19.99, 20, 7.5],
+    }
+    rig.kestrel("verify", *feeds, tmp_path / "out")
+    assert (
+        "these have ids"
+        in rig.kestrel("ingest", "days", feeds[0], "--first-id=9", "--vector-column=x", check=False).stderr
+    )
+
+
+def test_an_export_is_verified_against_feeds_whose_types_grew(rig, tmp_path):
+    feeds = [tmp_path / "a.parquet", tmp_path / "b.parquet"]
+    for at, kind in enumerate(["int32", "int64"]):
+        rows = rig.points(10, 10 * at)
+        pq.write_table(rows.append_column("card", rows["id"].cast(kind)), feeds[at])
+        rig.client.ingest("grown", feeds[at], keep="card")
+    rig.client.run("grown", "grown", 3)
+    rig.kestrel("export", "grown", tmp_path / "out")
+    rig.kestrel("verify", *feeds, tmp_path / "out")
+
+
+@pytest.mark.xfail(strict=True, reason="a dataset's column of numbers never becomes one of text")
+@pytest.mark.parametrize("cells", [("94103", "02134"), ("1.1", "1.10")])
+def test_codes_stay_apart_though_the_first_days_looked_like_numbers(rig, tmp_path, cells):
+    name = f"codes-{len(cells[0])}"
+    for day, cell in enumerate(cells):
+        (feed := tmp_path / f"{day}.csv").write_text(f"id,x,code\n{day},{day},{cell}\n")
+        rig.client.ingest(name, feed, keep="code")
+    assert len(set(rig.client.run(name, name, 1).to_arrow()["code"].to_pylist())) == 2
