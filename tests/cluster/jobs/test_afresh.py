@@ -7,7 +7,7 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
-from kestrel import errors
+from kestrel import _native, errors
 from kestrel.cluster.catalog import keys, records
 from kestrel.cluster.etcd import connect
 from kestrel.cluster.jobs import expiry, starting
@@ -77,22 +77,49 @@ def test_a_replacement_is_cancelled_by_its_jobs_id_and_given_up_once_the_batches
     assert states(rig, "undone") == {"undone": "committed"}
 
 
-def test_a_client_that_is_overtaken_keeps_what_the_other_committed(rig):
-    out_of_date(rig, "raced")
-    slow, committed = connect(rig.config), []
+def start_afresh(rig, name: str, at_first_write):
+    """Starts the job by a client that calls `at_first_write` with that request, before it sends it."""
+    etcd, pending = connect(rig.config), [at_first_write]
+    real = etcd.client
 
     def txn(when, then, otherwise):
-        if not committed and any(verb in ("put", "delete") for verb, *_ in then):
-            committed.append(rig.client.run("raced", "raced", afresh=True).record.folder)
-        return rig.etcd.client.txn(when, then, otherwise)
+        if pending and any(verb in ("put", "delete") for verb, *_ in then):
+            pending.pop()(when, then, otherwise)
+        return real.txn(when, then, otherwise)
 
-    slow.client = SimpleNamespace(
-        **{name: getattr(slow.client, name) for name in dir(slow.client) if name[0] != "_"} | {"txn": txn}
+    methods = {each: getattr(real, each) for each in dir(real) if not each.startswith("_")}
+    etcd.client = SimpleNamespace(**methods | {"txn": txn})
+    return starting.start(
+        rig.config.store_client(), etcd, starting.Request(name, name, JobOptions(), afresh=True)
     )
-    job = starting.start(
-        rig.config.store_client(), slow, starting.Request("raced", "raced", JobOptions(), afresh=True)
+
+
+def test_a_client_that_is_overtaken_keeps_what_the_other_committed(rig):
+    out_of_date(rig, "raced")
+    committed = []
+    job = start_afresh(
+        rig, "raced", lambda *_: committed.append(rig.client.run("raced", "raced", afresh=True))
     )
-    assert (job.state, [job.folder]) == (records.COMMITTED, committed)
+    assert (job.state, job.folder) == (records.COMMITTED, committed[0].record.folder)
+
+
+@pytest.mark.parametrize("job", ["delayed", "held-up@again"])
+def test_a_submission_that_arrives_after_its_repetition_was_deleted_queues_nothing(rig, job):
+    name, delayed = job.removesuffix("@again"), []
+    add(rig, name, "first", 0) if name == job else out_of_date(rig, name)
+
+    def delay(*request):
+        delayed.append(request)
+        raise _native.EtcdError("unknown", "the member is stuck")
+
+    rig.arm("commit.before")
+    assert start_afresh(rig, name, delay).id == job
+    held = rig.caught("commit.before")
+    rig.client.delete(job)
+    rig.etcd.client.txn(*delayed[0])
+    found = states(rig, name)
+    held.unlink()
+    assert job not in found
 
 
 def test_a_job_of_some_days_outlasts_later_days_and_the_expiry_of_its_oldest(rig):

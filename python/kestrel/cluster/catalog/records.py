@@ -3,6 +3,7 @@
     jobs/ID         the job: queued -> running -> committed, failed or cancelled
     progress/ID     how far it has got, for people to watch; and its history, for the next coordinator
     forecasts/NAME  a request for a plan and then the answer, for as long as its client's lease lasts
+    last-deletion   written whenever a job is deleted, so that a late request cannot queue it again
     coordinator     the node that runs jobs, under its lease
 
 A job changes only in a transaction that checks the revision at which it was read. A failed or
@@ -23,6 +24,7 @@ from kestrel.core.options import PRIORITIES, JobOptions
 PROGRESS = "progress/"
 FORECASTS = "forecasts/"
 COORDINATOR = "coordinator"
+LAST_DELETION = "last-deletion"
 
 QUEUED, RUNNING, COMMITTED, FAILED, CANCELLED = "queued", "running", "committed", "failed", "cancelled"
 _STATES = (QUEUED, RUNNING, COMMITTED, FAILED, CANCELLED)

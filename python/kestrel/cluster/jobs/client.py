@@ -11,9 +11,9 @@ from dataclasses import asdict, replace
 from kestrel import _native
 from kestrel.cluster import schema
 from kestrel.cluster.catalog import catalog, datasets, keys, records, suspension
-from kestrel.cluster.catalog.records import COORDINATOR, FORECASTS, JOBS, PROGRESS, Job
+from kestrel.cluster.catalog.records import COORDINATOR, FORECASTS, JOBS, LAST_DELETION, PROGRESS, Job
 from kestrel.cluster.errors import NoSuchJob, Restored, Unknown
-from kestrel.cluster.etcd import Clause, Delete, Entry, Etcd, Exists, Get, Mirror, Session
+from kestrel.cluster.etcd import Clause, Delete, Entry, Etcd, Exists, Get, Mirror, Modified, Put, Session
 from kestrel.cluster.jobs import replacement, resumption
 from kestrel.cluster.jobs.window import EVERY_DAY, Window
 from kestrel.cluster.restore import completeness
@@ -118,8 +118,11 @@ def pinning(
         if "counted_at" in seen or catalog.fingerprint(folders) != seen.get("batches"):
             seen["only"] = folders
     writes = catalog.pin(job.dataset, job.id, job.options["k"], seen, is_renewed=is_renewed)
+    # An unanswered request may land at any later time, when its repetition has been deleted and the id is free again.
+    (deleted,) = catalog.read(etcd, [Get(LAST_DELETION, keys_only=True)]).reads
+    no_deletion = Modified(LAST_DELETION, deleted[0].modified if deleted else 0)
     # A dataset goes with its last batch, and a job that pinned nothing could never run.
-    return [Exists(keys.dataset(job.dataset)), *are_same], writes
+    return [Exists(keys.dataset(job.dataset)), no_deletion, *are_same], writes
 
 
 def confirm_submitted(etcd: Etcd, job: Job) -> None:
@@ -341,13 +344,16 @@ def delete_exactly(etcd: Etcd, job: Job) -> bool:
         if not now or now.pinned != job.pinned:
             break
         job, was_there = now, True
-        if etcd.txn(unchanged, deletion(job) + (deletion(again) if again else []), idempotent=True).succeeded:
+        if etcd.txn(unchanged, deletion(job, again), idempotent=True).succeeded:
             break
     _confirm_ended(etcd, job, may_stay=False)
     return was_there
 
 
-def deletion(job: Job) -> list[Clause]:
-    """The writes that forget a job and give up its files. They need the condition `job.is_unchanged`."""
-    catalogued = catalog.delete_result(job.id, job.dataset, job.folder, job.state == records.COMMITTED)
-    return [Delete(JOBS + job.id), Delete(PROGRESS + job.id), *catalogued]
+def deletion(*jobs: Job | None) -> list[Clause]:
+    """The writes that forget these jobs and give up their files. They need the condition that each `is_unchanged`."""
+    writes = [Put(LAST_DELETION, True)]
+    for job in filter(None, jobs):
+        writes += [Delete(JOBS + job.id), Delete(PROGRESS + job.id)]
+        writes += catalog.delete_result(job.id, job.dataset, job.folder, job.state == records.COMMITTED)
+    return writes
