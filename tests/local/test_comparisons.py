@@ -88,3 +88,20 @@ def test_all_queries_are_ranked_though_they_outnumber_the_points(k):
         found.outliers(100)["id"].to_pylist()
         == found.ids[np.argsort(-found.scores, kind="stable")[:100]].tolist()
     )
+
+
+@pytest.mark.xfail(strict=True, reason="the report of `knn` has no digest of its points")
+def test_late_points_are_not_scored_against_an_input_that_was_mirrored(tmp_path):
+    points = np.random.default_rng(0).standard_normal((200, 4), np.float32)
+    np.save(path := tmp_path / "points.npy", points)
+    cli.main(["knn", str(path), str(tmp_path / "out"), "--scores", "--quiet"])
+    with pytest.raises(errors.InputError, match="not those"):
+        kestrel.score(tmp_path / "out", points[:1], points=-points)
+
+
+@pytest.mark.xfail(strict=True, reason="every Parquet file of a local folder is taken for rows")
+def test_a_list_saved_in_the_results_folder_does_not_damage_it(tmp_path):
+    np.save(path := tmp_path / "points.npy", np.random.default_rng(0).standard_normal((200, 4), np.float32))
+    cli.main(["knn", str(path), str(tmp_path / "out"), "--scores", "--quiet"])
+    cli.main(["outliers", str(tmp_path / "out"), "--output", str(tmp_path / "out/top.parquet")])
+    assert len(kestrel.outliers(tmp_path / "out")) == 200

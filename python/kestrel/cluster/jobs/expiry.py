@@ -10,7 +10,7 @@ from kestrel.cluster.jobs import client
 from kestrel.cluster.jobs.window import Window
 from kestrel.cluster.storage.drop import drop
 from kestrel.core.batch_order import date_of
-from kestrel.errors import InputError
+from kestrel.errors import InputError, NotFoundError
 
 
 def expire(
@@ -39,5 +39,12 @@ def expire(
     for job in sorted(map(Job.decode, etcd.list(JOBS)), key=lambda job: job.pinned):
         if job.dataset == dataset and not jobs_kept.includes(job.id) and client.delete_exactly(etcd, job):
             yield f"deleted job {job.id}"
-    if old:
-        yield from (f"dropped batch {batch.name}" for batch in drop(etcd, dataset, old))
+    while old:
+        try:
+            yield from (f"dropped batch {batch.name}" for batch in drop(etcd, dataset, old))
+            return
+        except NotFoundError:  # Another client has dropped some of them meanwhile.
+            live = {batch.name for batch in datasets.batches_so_far(etcd, dataset)[0]}
+            if live.issuperset(old):
+                raise
+            old = [name for name in old if name in live]

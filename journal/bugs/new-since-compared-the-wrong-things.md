@@ -1,0 +1,15 @@
+# `--new-since` compared with the wrong day, or compared the numbers of rows
+
+**Found by** independent checks of the nightly work and of the questions.
+
+**How it showed.** Cards that the last night had listed were called new, and the day's worst fraud was hidden.
+
+**Cause.** The stand-ins were the batches that had been ingested last, and as many as the later pattern matched. Without `--by`, `id` was
+compared, which for an input with keys is a row's number, and shifts with the window.
+
+**Fix.** A day stands in for a day, by the dates in the names (`results/stand_ins.py`). Where the names do not show what a pattern stands
+for, it is refused. A report names its `key`, which is compared in place of `id`. For earlier reports a kept column `key` is taken for it.
+
+**Test.** The first three tests in `tests/local/test_comparisons.py`.
+
+**Cost.** A new field in reports. If both results are of earlier releases, and their key has another name, `--by` is still needed.
