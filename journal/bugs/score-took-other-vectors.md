@@ -7,13 +7,14 @@ the right input of an export with keys was refused.
 
 **Cause.** Only the number of rows, the dimension and the neighbours' ids were compared. Rows were numbered from 0, and not as a cluster does.
 
-**Fix.** A job's report has `points_digest`, the sum of its batches' digests, if they have integer ids. The numbers of other batches' rows
+**Fix.** The report of `kestrel knn --scores` has `points_digest`. So has a job's, as the sum of its batches' digests, if they have integer ids. The numbers of other batches' rows
 follow from their digests. Any other folder, such as one of an earlier release, is its own witness: each point must lie as far from its
 first and last neighbour as its row says. Checking only the neighbours that were found would have missed a point that moved away.
 
 **Test.** `test_late_points_are_not_scored_against_an_input_with_one_other_vector` in `tests/local/test_comparisons.py`;
 `test_an_export_scores_late_points_only_against_the_points_of_its_job` in `tests/cluster/jobs/test_afresh.py`.
 
-**Cost.** One more pass over the input. Without a digest, also a temporary copy of the vectors and a reading of the whole result. That check
-cannot see an input that was shifted or turned as a whole. A digest in `knn`'s own report would, and has not been built:
-`test_late_points_are_not_scored_against_an_input_that_was_mirrored` is expected to fail.
+**Cost.** One more pass over the input in `score`, and in `knn --scores`, where it took 0.7 s of CPU for a million points of 24 dimensions.
+Without a digest, `score` also makes a temporary copy of the vectors, and reads the whole result. That check cannot see an input that was
+shifted or turned as a whole. An earlier release's folder holds nothing that could show it. A job on Ray could record the digest, and does not yet.
+That case of `test_late_points_are_not_scored_against_an_input_that_was_mirrored` is expected to fail.

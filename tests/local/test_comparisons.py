@@ -8,6 +8,7 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 from kestrel import cli, errors
+from kestrel.results.folder import FolderResult
 from kestrel.results.stand_ins import stand_ins
 
 
@@ -65,17 +66,36 @@ def test_what_is_new_goes_by_keys_and_not_by_the_numbers_of_rows(tmp_path, colum
     assert new == [key for key in ranked if key not in old][:20] and new[0] == "t2-7"
 
 
-@pytest.mark.parametrize("metric", ["euclidean", "cosine"])
-def test_late_points_are_not_scored_against_an_input_with_one_other_vector(tmp_path, metric):
+def searched(folder, metric: str = "euclidean", has_digest: bool = True) -> tuple[np.ndarray, FolderResult]:
+    """Some points and their result. The reports of Ray and of earlier releases have no digest of the points."""
     points = np.random.default_rng(0).standard_normal((2000, 4), np.float32)
-    out = tmp_path / "out"
-    np.save(path := tmp_path / "points.npy", points)
-    assert cli.main(["knn", str(path), str(out), "--scores", "--quiet", f"--metric={metric}"]) == 0
+    np.save(path := folder / "points.npy", points)
+    assert cli.main(["knn", str(path), str(folder / "out"), "--scores", "--quiet", f"--metric={metric}"]) == 0
+    result = FolderResult(folder / "out")
+    if not has_digest:
+        result.report.pop("points_digest", None)
+    return points, result
+
+
+@pytest.mark.parametrize("has_digest", [True, False])
+@pytest.mark.parametrize("metric", ["euclidean", "cosine"])
+def test_late_points_are_not_scored_against_an_input_with_one_other_vector(tmp_path, metric, has_digest):
+    points, result = searched(tmp_path, metric, has_digest)
     late = points[:1].copy()
-    assert kestrel.score(out, late, points=points)["neighbors"][0][0].as_py() == 0
+    assert result.score(late, points=points)["neighbors"][0][0].as_py() == 0
     points[np.argmin(points @ late[0]), 0] += 0.01
     with pytest.raises(errors.InputError, match="not those"):
-        kestrel.score(out, late, points=points)
+        result.score(late, points=points)
+
+
+@pytest.mark.parametrize(
+    "has_digest",
+    [True, pytest.param(False, marks=pytest.mark.xfail(strict=True, reason="no distance changes"))],
+)
+def test_late_points_are_not_scored_against_an_input_that_was_mirrored(tmp_path, has_digest):
+    points, result = searched(tmp_path, has_digest=has_digest)
+    with pytest.raises(errors.InputError, match="not those"):
+        result.score(points[:1], points=-points)
 
 
 @pytest.mark.parametrize("k", [3, 50])
@@ -90,18 +110,7 @@ def test_all_queries_are_ranked_though_they_outnumber_the_points(k):
     )
 
 
-@pytest.mark.xfail(strict=True, reason="the report of `knn` has no digest of its points")
-def test_late_points_are_not_scored_against_an_input_that_was_mirrored(tmp_path):
-    points = np.random.default_rng(0).standard_normal((200, 4), np.float32)
-    np.save(path := tmp_path / "points.npy", points)
-    cli.main(["knn", str(path), str(tmp_path / "out"), "--scores", "--quiet"])
-    with pytest.raises(errors.InputError, match="not those"):
-        kestrel.score(tmp_path / "out", points[:1], points=-points)
-
-
-@pytest.mark.xfail(strict=True, reason="every Parquet file of a local folder is taken for rows")
-def test_a_list_saved_in_the_results_folder_does_not_damage_it(tmp_path):
-    np.save(path := tmp_path / "points.npy", np.random.default_rng(0).standard_normal((200, 4), np.float32))
-    cli.main(["knn", str(path), str(tmp_path / "out"), "--scores", "--quiet"])
-    cli.main(["outliers", str(tmp_path / "out"), "--output", str(tmp_path / "out/top.parquet")])
-    assert len(kestrel.outliers(tmp_path / "out")) == 200
+def test_a_list_is_not_saved_among_the_rows_of_a_result(tmp_path):
+    searched(tmp_path)
+    assert cli.main(["outliers", str(tmp_path / "out"), "--output", str(tmp_path / "out/top.parquet")]) == 3
+    assert len(kestrel.outliers(tmp_path / "out")) == 2000

@@ -184,5 +184,6 @@ def _in_this_process(arguments) -> dict:
             threads=arguments.threads,
             memory=arguments.memory,
             kept=kept,
+            names_points=bool(arguments.scores),
             observe=observe,
         )

@@ -7,10 +7,13 @@ import contextlib
 import io
 import sys
 from collections.abc import Callable
+from pathlib import Path
 from typing import TYPE_CHECKING
 
 from kestrel.cli.table import print_table
 from kestrel.core.files import write_for_user
+from kestrel.core.result_format import REPORT_NAME
+from kestrel.errors import InputError
 
 if TYPE_CHECKING:
     import pyarrow as pa
@@ -53,6 +56,9 @@ def write(
     arguments: argparse.Namespace, found: pa.Table, for_people: Callable[[pa.Table], None] = print_columns
 ) -> None:
     """Writes `found` where and how the flags say. A file appears whole or not at all."""
+    path = Path(arguments.output or "")
+    if path.suffix == ".parquet" and path.with_name(REPORT_NAME).exists():
+        raise InputError(f"{path} would be taken for rows of the result in its folder; write it elsewhere")
     form, data = arguments.format or _default_format(arguments.output), io.BytesIO()
     with contextlib.redirect_stdout(io.TextIOWrapper(data) if arguments.output else sys.stdout) as out:
         {"table": for_people, "csv": _print_csv, "parquet": _print_parquet}[form](found)

@@ -40,6 +40,16 @@ def memory_bytes(memory: int | str | None) -> int:
     return memory
 
 
+def _digest_of(points: _native.Input, threads: int) -> str:
+    """What `validate` returns, but from pieces of about a megabyte, and without holding the ids."""
+    step = (1 << 18) // points.dim
+
+    def of_piece(start: int) -> int:
+        return _native.shard_digest(points.shard(start, min(start + step, points.rows)), 0)
+
+    return f"{sum(in_parallel(of_piece, range(0, points.rows, step), threads)) % 2**128:032x}"
+
+
 def run_job(
     points: _native.Input,
     folder: Path,
@@ -51,6 +61,7 @@ def run_job(
     memory: int | str | None = None,
     shard_rows: int | None = None,
     kept: "KeptColumns | None" = None,
+    names_points: bool = False,
     observe: Callable[[dict], None] = lambda event: None,
 ) -> dict:
     """Writes the result and its report into the empty `folder`, and returns the report.
@@ -61,6 +72,7 @@ def run_job(
     In between, `{"searched": {task, percent}}` says how far a long task of that stage has got.
     A float64 matrix in memory is searched with its own values, unless it was opened for rounding.
     If float32 would have changed any, the report's `precision` says "float64".
+    If it `names_points`, the report has their digest, by which `score` knows them again.
     Raises `InputError` if an input's files have changed since it was opened.
     """
     threads, is_memory_default, memory = thread_count(threads), memory is None, memory_bytes(memory)
@@ -89,6 +101,8 @@ def run_job(
         _native.release_freed_memory()
         add_to_folder(folder, kept, memory)
         report |= {"kept": types_of(kept.schema), "key": kept.key}
+    if names_points:
+        report["points_digest"] = _digest_of(given[0], threads)
     for source in filter(None, (points, queries)):
         source.check_unchanged()
     if arrays is None:
