@@ -181,7 +181,10 @@ def test_a_night_catches_up_on_what_failed_nights_left(rig):
 
 
 def test_a_feed_that_grew_after_its_ingest_fails_the_night_until_its_batch_is_dropped(start_rig):
-    """Its writer was late. A feed that was only touched, or was emptied to save room, is no fault."""
+    """Its writer was late. A feed that was only touched, or was removed to save room, is no fault.
+
+    One that was emptied may have been withdrawn.
+    """
     rig = start_rig(3)
     for folder in ("reports", "backups"):
         (rig.folder / folder).mkdir()
@@ -197,7 +200,9 @@ def test_a_feed_that_grew_after_its_ingest_fails_the_night_until_its_batch_is_dr
     assert night(rig) == ConflictError.exit_code
     assert (rig.folder / f"reports/{days_ago(0)}.csv").exists()
     rig.client.drop("cards", days_ago(3))
-    assert night(rig) == 0
+    assert night(rig) == ConflictError.exit_code
+    feeds[5].rmdir()
+    assert night(rig) == 0 and days_ago(5) in rig.client.result(days_ago(0)).report["batches"]
     assert rig.client.result(days_ago(0)).neighbors(60_000)
 
 

@@ -7,6 +7,8 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 from kestrel.cluster.catalog import keys
+from kestrel.cluster.catalog.manifest import Batch, Manifest
+from kestrel.cluster.restore import adoption_order
 from kestrel.errors import ConflictError
 
 from tests.cluster.restore.test_across_a_restore import restore
@@ -120,3 +122,17 @@ def test_the_copy_of_a_batch_is_what_was_sent(story):
     copy = story.rig.folder / "copy"
     assert pq.read_table(copy).sort_by("id").to_pydict() == signed(story.rig).sort_by("id").to_pydict()
     assert story.client.ingest("saved", copy, keep="card").id_type == "int32"
+
+
+def test_the_orphans_of_an_earlier_release_go_by_their_times_unless_those_tie(story):
+    times = {"c": "01", "a": "02", "b": "03", "d": "03"}
+    for name, second in times.items():
+        batch = Batch(name, f"batch-early-{name}", 1, 1, 1, 1, name, f"2026-03-01T00:00:{second}+00:00")
+        label = {
+            "manifest": Manifest(name, []).encode(),
+            "records": {keys.batch("early", name): batch.encode()},
+        }
+        story.rig.etcd.put(keys.label(batch.folder), label)
+        story.rig.etcd.put(keys.orphan(batch.folder, "node0"), {"bytes": 1, "sealed": True})
+    steps = [step for step in adoption_order.steps(story.rig.etcd) if step[0].startswith("batch-early-")]
+    assert [(folder[-1], bool(doubt)) for folder, doubt in steps] == [(name, name in "bd") for name in times]
