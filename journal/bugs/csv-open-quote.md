@@ -10,6 +10,8 @@
 lines is also refused if its last line has the form of a whole row. The strict reader refuses a space after a closing quote, which ordinary
 files have, so such spaces are removed first.
 
+The first fix also refused `"Big" Al`, which a file with tabs and no quoting may hold. That is now kept as it is written.
+
 **Test.** `test_doubtful_csv_is_refused_with_its_cause` in `tests/local/test_ordinary_input.py`.
 
-**Cost.** Reading is slower: see `journal/designs/reading-input.md`. A cell such as `"Big Al" Shop` is refused, where it lost its quotes.
+**Cost.** Reading takes up to twice as long: see `journal/designs/reading-input.md`.

@@ -139,6 +139,22 @@ def test_values_to_keep_are_not_taken_for_their_names():
             kestrel.knn(frame, keep=keep)
 
 
+def test_names_to_keep_are_not_used_up():
+    with pytest.raises(InputError, match="not an iterator"):
+        kestrel.knn(pd.DataFrame(POINTS), keep=iter(["0"]))
+
+
+def test_quotes_inside_a_cell_a_mask_and_bins_are_kept():
+    assert kestrel.knn(written('x\tshop\n1\t"Big" Al\n'), keep="shop").kept["shop"].to_pylist() == [
+        '"Big" Al'
+    ]
+    kept = kestrel.knn(
+        POINTS[:2], keep={"age": np.ma.array([1, 2], mask=[0, 1]), "bin": pd.cut([1, 5], [0, 2, 9])}
+    ).kept
+    assert kept["age"].to_pylist() == [1, None]
+    assert kept["bin"].to_pandas().tolist() == [pd.Interval(0, 2), pd.Interval(2, 9)]
+
+
 def test_objects_of_polars_matter_only_where_they_are_used():
     frame = pl.DataFrame([{"x": 1.0 * row, "card": uuid.UUID(int=row)} for row in range(20)])
     for points, keep in (frame, "card"), (POINTS, frame), (POINTS, {"card": frame["card"]}):

@@ -159,6 +159,8 @@ def test_the_features_of_csv_files_are_matched_by_name():
         (b"x,y\n1,2\n\n3,\n", "line 4 has nothing under 'y'"),
         (b"x,y\n1,2\n  \n3,\n", "line 4 has nothing under 'y'"),
         (b"id,x\n1,2\nTotal,2\n", "ends with a row called 'Total'"),
+        (b"x,id\n1,1\n1,Total\n", "ends with a row called 'Total'"),
+        (b"Sales,,\n0,1,2\n4,5,6\n", "one name over several columns"),
         (b"x,shop\n1,Aldi\n", "line 2 has 'Aldi' under 'shop'"),
         (b"x;y\n1,500;2\n", "line 2 has '1,500'"),
         (b"x;y\n1,5;2\n1.500;2\n", "line 3 has '1.500'"),

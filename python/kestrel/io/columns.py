@@ -1,7 +1,7 @@
 """Which column of a table a name stands for, which columns are features, and how two inputs' features line up."""
 
 import re
-from collections.abc import Container, Iterable, Mapping, Sequence
+from collections.abc import Container, Iterable, Iterator, Mapping, Sequence
 from typing import TYPE_CHECKING
 
 from kestrel.errors import InputError
@@ -94,6 +94,8 @@ def of_kept(name: str, among: Sequence[str], owner: str) -> str:
 
 def named(vector_column: str | int | Sequence[str | int]) -> list[str]:
     """The names in a `vector_column`."""
+    if isinstance(vector_column, Iterator):
+        raise InputError("names of columns are read more than once; give a list, and not an iterator")
     if not isinstance(vector_column, Iterable):
         return [str(vector_column)]
     return (

@@ -48,20 +48,21 @@ class CsvFile:
         """Whether no row has a value."""
         return not self._is_row.any()
 
-    def choose(self, vectors: Sequence[str], has_ids: bool) -> None:
+    def choose(self, vectors: Sequence[str], ids: str | None) -> None:
         """Settles how the features are written. Raises `InputError` for a row that may or may not be a point."""
         self._proven = self._proven_mark(vectors)
         self._mark = self._proven or self._usual_mark(vectors)
         is_row, count = self._is_row, int(self._is_row.sum())
-        if not has_ids and not is_row[:count].all():
+        if ids is None and not is_row[:count].all():
             raise InputError(
                 f"{self._path}: line {self._lines[is_row.argmin()]} has no values, and leaving it out would "
                 "renumber the rows below; remove it and any titles, fill it in, or add a column of ids"
             )
-        if count and _TOTAL.fullmatch(label := self._cells[0][np.flatnonzero(is_row)[-1]].as_py() or ""):
-            raise InputError(
-                f"{self._path} ends with a row called {label!r}; remove it, or if it is a point, move it up"
-            )
+        for cells in (self._cells[0], self._cells[ids or 0]) if count else ():
+            if _TOTAL.fullmatch(label := cells[np.flatnonzero(is_row)[-1]].as_py() or ""):
+                raise InputError(
+                    f"{self._path} ends with a row called {label!r}; remove it, or if it is a point, move it up"
+                )
 
     def batches(self, vectors: Sequence[str], others: pa.Schema) -> Iterator[list[pa.Array]]:
         """The columns of `vectors` as float32 or lists of it, and then the `others` in their types."""

@@ -64,6 +64,8 @@ def split(path: str, lines: Iterator[str]) -> tuple[str, pa.Table, pa.ChunkedArr
                 writer.write_batch(pa.record_batch([numbers, *columns], schema))
         with pa.memory_map(spool.name) as mapped:
             table = pa.ipc.open_stream(mapped).read_all()
+    if not any(names[1:]) and any(cells.null_count < len(cells) for cells in table.columns[2:]):
+        raise InputError(f"{path} has one name over several columns; remove any title, and name each column")
     return separator, table.remove_column(0), table[0]
 
 
@@ -86,17 +88,20 @@ def _records(
     path: str, lines: Iterable[str], separator: str, skipped: int
 ) -> Iterator[tuple[int, list[str]]]:
     """The cells of each record, after the number of its first line. Raises `InputError` for a stray quote."""
-    padding, last = re.compile(rf'(?<!")" +(?=[{separator}\r\n]|$)'), ""
+    # Two forms that a strict reader refuses have only one meaning: `"Al" ` is Al, and `"Big" Al` is just that.
+    padded = re.compile(rf'(?<!")" +(?=[{separator}\r\n]|$)')
+    literal = re.compile(rf'(?<![^{separator}])"[^"{separator}]+"[^"{separator}\r\n][^{separator}\r\n]*')
+    quoted, last = lambda cell: '"' + cell[0].replace('"', '""') + '"', ""
 
-    def unpadded() -> Iterator[str]:
+    def mended() -> Iterator[str]:
         nonlocal last
         for last in lines:
-            yield padding.sub('"', last) if '" ' in last else last
+            yield literal.sub(quoted, padded.sub('"', last)) if '" ' in last else last
 
     def values_among(cells: list[str]) -> list[bool]:
         return [bool(_VALUE.match(cell.strip())) for cell in cells]
 
-    reader = csv.reader(unpadded(), delimiter=separator, skipinitialspace=True, strict=True)
+    reader = csv.reader(mended(), delimiter=separator, skipinitialspace=True, strict=True)
     number = skipped + 1
     try:
         for row in reader:

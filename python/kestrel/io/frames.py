@@ -1,6 +1,6 @@
 """Whatever has named columns in Python's memory, as an Arrow table with the same values."""
 
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Iterable, Mapping
 from typing import TYPE_CHECKING, Any
 
 import numpy as np
@@ -17,7 +17,7 @@ def as_table(
 ) -> "pa.Table | None":
     """None if `source` has no columns, as a matrix has none. A single column gets `lone_name`.
 
-    Columns that are not used may be left out, so that their values cannot matter.
+    Columns that are not used may hold nulls instead, so that their values cannot matter.
     """
     rows = of_rows(source, is_used)
     if hasattr(source, "iloc"):
@@ -41,10 +41,8 @@ def as_table(
 
 def of_columns(source: Any) -> "pa.Table":
     """The values to keep beside a matrix: a table, a mapping of columns, or a series with a name."""
-    import pyarrow as pa
-
     if isinstance(source, Mapping):
-        return pa.table({str(name): _column(name, values) for name, values in source.items()})
+        return _table(source.items(), lambda name: True)
     if (table := as_table(source, str(getattr(source, "name", None) or "kept"))) is None:
         raise InputError("a matrix has no columns to name; give `keep` as a table, or a dict of arrays")
     return table
@@ -55,6 +53,8 @@ def of_rows(source: Any, is_used: Callable[[str], bool] = lambda name: True) -> 
     dtype = getattr(source, "dtype", None)
     if isinstance(source, np.ndarray) and source.dtype.names and source.ndim == 1:
         named = [(name, source[name]) for name in source.dtype.names]
+        for name in filter(is_used, source.dtype.names):
+            refuse_masked(source[name], repr(name))
     else:
         is_sequence = (
             hasattr(source, "__len__") and not hasattr(source, "shape") and not isinstance(source, Mapping)
@@ -80,10 +80,7 @@ def of_rows(source: Any, is_used: Callable[[str], bool] = lambda name: True) -> 
                 ]
             rows.append(values)
         named = list(zip(known, zip(*rows, strict=True), strict=True))
-    import pyarrow as pa
-
-    used = [(name, values) for name, values in named if is_used(name)]
-    return pa.table([_column(*each) for each in used], names=[name for name, _ in used])
+    return _table(named, is_used)
 
 
 def typed_columns(source: Any) -> list[tuple[Any, Any]]:
@@ -127,6 +124,16 @@ def _refuse_objects(name: Any, dtype: Any) -> None:
         )
 
 
+def _table(named: Iterable[tuple[Any, Any]], is_used: Callable[[str], bool]) -> "pa.Table":
+    import pyarrow as pa
+
+    named = [(str(name), values) for name, values in named]
+    arrays = [_column(name, values) if is_used(name) else pa.nulls(len(values)) for name, values in named]
+    if len(set(map(len, arrays))) > 1:
+        raise InputError("the columns have different lengths; give each a value for every point")
+    return pa.table(arrays, names=[name for name, _ in named])
+
+
 def _column(name: Any, values: Any) -> "pa.Array | pa.ChunkedArray":
     import pyarrow as pa
 
@@ -136,6 +143,8 @@ def _column(name: Any, values: Any) -> "pa.Array | pa.ChunkedArray":
         return pa.chunked_array(values)
     if isinstance(values, pa.Array):
         return values
+    if isinstance(values, np.ma.MaskedArray) and values.ndim == 1:
+        return _column(name, values.data).take(pa.array(range(len(values)), mask=np.ma.getmaskarray(values)))
     refuse_masked(values, repr(name))
     try:
         if isinstance(values, np.ndarray):
@@ -150,7 +159,10 @@ def _column(name: Any, values: Any) -> "pa.Array | pa.ChunkedArray":
             values.astype("string") if str(dtype).startswith("period") else values, from_pandas=is_pandas
         )
         # Arrow gives mixed values the type of the first, so a time after a date would lose its hour.
-        is_mixed = str(dtype) in ("None", "object") and len(set(map(type, values)) - {type(None)}) > 1
+        # Times with and without a zone are mixed too.
+        is_mixed = str(dtype) in ("None", "object") and (
+            len(set(map(type, values)) - {type(None)}) > 1 or pa.types.is_timestamp(column.type)
+        )
         if is_mixed and not pa.types.is_nested(column.type):
             for given, held in zip(values, column.to_pylist(), strict=True):
                 if held is not None and given != held and str(held) != "nan":
@@ -163,18 +175,19 @@ def _column(name: Any, values: Any) -> "pa.Array | pa.ChunkedArray":
 def _of_pandas(
     source: Any, rows: "pa.Table | None", lone_name: str, is_used: Callable[[str], bool]
 ) -> "pa.Table":
-    """A frame or a series, with a further column for each named level of its index. `rows` has a series' records."""
+    """A frame or a series, with a further column for each level of its index. `rows` has a series' records."""
     import pyarrow as pa
 
     if source.ndim == 1:
         table = rows if rows is not None else as_table(_column(lone_name, source), lone_name)
     else:
-        used = [(str(label), values) for label, values in source.items() if is_used(str(label))]
-        table = pa.table([_column(*each) for each in used], names=[name for name, _ in used])
+        table = _table(source.items(), is_used)
     assert table is not None
     fields, arrays = list(table.schema), table.columns
     for level, label in enumerate(source.index.names):
-        if label is not None and is_used(name := str(label)) and name not in table.column_names:
+        name = f"__index_level_{level}__" if label is None else str(label)
+        is_row_number = label is None and type(source.index).__name__ == "RangeIndex"
+        if is_used(name) and not is_row_number and name not in table.column_names:
             arrays.append(_column(name, source.index.get_level_values(level).to_series()))
             fields.append(pa.field(name, arrays[-1].type, metadata=columns.MADE_INDEX))
     return pa.table(arrays, schema=pa.schema(fields))

@@ -59,7 +59,7 @@ def opened(
 
     are_all_features = vector_column == "vector" and "vector" not in dict(frames.typed_columns(points))
     if (table := frames.as_table(points, reading.vector_column, is_used)) is None:
-        yield _of_matrix(points, ids, keep, reading)
+        yield _of_matrix(points, ids, keep, reading, vector_column)
     else:
         is_series = hasattr(points, "iloc") and points.ndim == 1
         yield _of_table(table, ids, names_in(keep), leave_out, reading, vector_column, is_series)
@@ -74,9 +74,9 @@ def names_in(given) -> list[str]:
     return [given] if isinstance(given, str) else columns.named(given)
 
 
-def _of_matrix(points, ids, keep, reading: Reading) -> Source:
+def _of_matrix(points, ids, keep, reading: Reading, vector_column) -> Source:
     source, kept = from_memory(points, ids, round_float64=reading.round_float64, metric=reading.metric), None
-    if (count := len(columns.named(reading.vector_column))) not in (1, source.dim):
+    if (count := len(columns.named(vector_column))) not in (1, source.dim):
         raise InputError(
             f"vector_column names {count} features of {source.dim}, but a matrix has no names to choose by"
         )
@@ -236,7 +236,7 @@ def _roles(table, id_column: str, vector_column, others) -> tuple[str | None, st
 
 def _column(table, name: str, role: str):
     if not (places := table.schema.get_all_field_indices(name)):
-        raise InputError(f"the input has no column {name!r}; set {role}_column")
+        raise InputError(f"the input has no column {name!r}, only {table.column_names}; set {role}_column")
     if len(places) > 1:
         raise InputError(f"the input has several columns called {name!r}; rename them")
     return table[name]

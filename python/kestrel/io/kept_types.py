@@ -18,7 +18,8 @@ def kept_type(field: pa.Field, owner: str) -> pa.DataType:
 
 def cast_to(column: pa.Array, kind: pa.DataType) -> pa.Array:
     """A column in its `kept_type`. Arrow cannot decode a dictionary of views, such as Polars' categories, in one step."""
-    return column if column.type == kind else column.cast(_without_views(column.type)).cast(kind)
+    column = column.cast(_without_views(column.type))
+    return (column.dictionary_decode() if pa.types.is_dictionary(column.type) else column).cast(kind)
 
 
 def plain_type(kind: pa.DataType) -> pa.DataType:

@@ -152,7 +152,7 @@ def to_parquet(
         if names[1] == "vector" and list(map(columns.fold, roles.vectors)) != ["vector"]:
             copy.features = tuple(roles.vectors)
         if isinstance(file, CsvFile):
-            file.choose(roles.vectors, roles.ids is not None)
+            file.choose(roles.vectors, roles.ids)
             for name, own in roles.others.items():
                 numbers[name] += file.numbers(own)
         opened.append((path, file, copy, roles))
