@@ -1,27 +1,41 @@
-# Reading points
+# Reading input without guessing
 
-**The problem.** A job reads its input two or three times (to sample, to probe, to route), and a shard may be
-any slice of a row group, since one file may be a single group of fifty million rows. A general Parquet reader
-decodes two levels for every float, and without a page index it skips rows by decompressing every page on the way.
+**The problem.** Independent checks showed some twenty inputs that were searched as something else, with exit 0. Each reader chose the
+columns' roles for itself, and believed whatever Arrow or NumPy made of the values.
 
-*Since [deletions](deletions.md), only the first two points of the design stand: the library decodes every page that a slice needs.*
+**The design.**
 
-**The design.** Valid input has no nulls and one dimension, so row `r` starts at entry `r × dim`.
+| Question | Answered in |
+|---|---|
+| Which columns are the ids, the features and the kept values? | `io/columns.py`, for memory, CSV, Arrow, Ray, `--reject-to` and `verify` |
+| What table does a Python object stand for? | `io/frames.py`, one column at a time, and only for the columns in use |
+| In which type is a column kept? | `io/kept_types.py` |
+| Where are a CSV's names and cells? | `io/csv_text.py` |
+| What do those cells mean? | `io/csv_files.py`, with one type for a column in all files of an input |
 
-- The footer's count of entries shows nearly every ragged file before a page is read.
-- Page headers alone say which pages a slice needs, so a slice of a huge group costs only its own pages.
-- Levels are checked a run at a time, which is about two runs a row, and never expanded.
-- Plain values are copied once. Any other encoding goes to the library, presented as a column without levels.
+The engine still has its own copy of the rules for Parquet. Asking Python about every file would load Arrow into each command that now does without it.
 
-So there is one path for all writers and codecs, and not a fast one beside a rarely tested slow one. The price
-is that an odd row in a skipped page would shift the blame to a later row. On any such error the column is
-walked again from its start, and the message names the first.
+**Options for splitting CSV.** Arrow's reader accepts an open quote, and counts records where a user needs lines. A strict pass before it
+would have left two parsers that must agree. Python's strict reader alone was chosen. It splits once, into a mapped temporary file, so later
+questions are about whole columns. CPU seconds to convert 300,000 rows of 19 columns (62 MB), in three alternate runs on a busy machine:
 
-**Measured.** In a profile of `kestrel knn` on `cards` at 4M, the kernel's copy is 0.5% of the command, the
-check for finite values 0.2%, and the levels 0.2%. We did not time the library's Arrow reader against it.
+| | Nothing kept | Two columns kept |
+|---|---|---|
+| `91b70f1` | 1.38, 1.37, 1.34 | 2.39, 2.20, 2.03 |
+| This design | 3.17, 2.64, 2.49 | 3.27, 2.29, 2.82 |
 
-**Shards** are stored plain and uncompressed. Every job reads them, and the low bytes of an embedding are noise.
+The temporary folder also holds the cells of all the input's CSV files until they are converted.
 
-**Damage.** `crates/tables/tests/damage.rs` overwrites and cuts out bytes of 20 kinds of file, 20,000 times in
-each run. Parsing runs under `catch_unwind`, as the library's decoders index with what they read. A flipped bit
-in a float cannot be seen unless the file has page checksums; where it has, they are checked.
+**Options for kept numbers.** Keeping all cells as text changes no value, but would end `--where 'amount > 100'` on a CSV. Requiring one
+number of decimals would turn amounts such as 3.5 and 19.90 into text. The rule that was chosen makes a column text only if a value would
+change, or two different cells would become equal. It cannot see the next day's feed, so a dataset whose first CSV had only codes that look
+like numbers refuses `02134` later, and takes `1.10` for `1.1`. Mending that needs the text of the stored batches, or an option for types.
+
+**Checks.** `tests/cluster/storage/test_every_way_in.py` sends random tables through 17 forms and every way in. About 120 unusual inputs were
+given to this code and to `91b70f1`. That showed forms which the first version refused for no good reason, such as a masked kept value, and a
+title that hid columns in both. Of 136 variants of three feeds, as spreadsheets and people save them, none gave other ids or lists
+for the same features. A kept date or `$19.99` comes back as it was typed. Two ordinary forms are refused on purpose: a column of remarks where
+the features are not named, and a blank line in a file of one column, which is how Polars writes a missing value.
+
+**What was missed.** The readers were to grow no larger. Their Python went from 1,760 lines to about 2,250, and the engine gained about 90.
+Sharing the rules saved less than the new checks took: the ends of streams, joined files, masks, mixed values and the list of rejects.

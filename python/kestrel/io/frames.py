@@ -160,9 +160,10 @@ def _column(name: Any, values: Any) -> "pa.Array | pa.ChunkedArray":
         )
         # Arrow gives mixed values the type of the first, so a time after a date would lose its hour.
         # Times with and without a zone are mixed too.
-        is_mixed = str(dtype) in ("None", "object") and (
-            len(set(map(type, values)) - {type(None)}) > 1 or pa.types.is_timestamp(column.type)
+        kinds = (
+            (type(value), getattr(value, "tzinfo", None) is None) for value in values if value is not None
         )
+        is_mixed = str(dtype) in ("None", "object") and len(set(kinds)) > 1
         if is_mixed and not pa.types.is_nested(column.type):
             for given, held in zip(values, column.to_pylist(), strict=True):
                 if held is not None and given != held and str(held) != "nan":

@@ -24,6 +24,13 @@ def test_days_whose_values_look_different_are_taken_unchanged_and_verified(rig, 
     )
 
 
+def test_keys_that_look_like_integers_for_a_day_stay_keys(rig, tmp_path):
+    for day, key in enumerate(["007", "123"]):
+        (feed := tmp_path / f"{day}.csv").write_text(f"id,x\n{key},{day}\n")
+        rig.client.ingest("keyed", feed)
+    assert sorted(rig.client.run("keyed", "keyed", 1).to_arrow()["key"].to_pylist()) == ["007", "123"]
+
+
 def test_an_export_is_verified_against_feeds_whose_types_grew(rig, tmp_path):
     feeds = [tmp_path / "a.parquet", tmp_path / "b.parquet"]
     for at, kind in enumerate(["int32", "int64"]):

@@ -51,11 +51,7 @@ def ingest_feed(
     stamp = feed.stamp()
     # This comes first too, since a feed that is cleared while it is read was not empty.
     was_empty = feeds.is_empty(feed.paths)
-    keep = feed.keep
-    if keep and any(map(conversion.has_suffix, feed.paths)):
-        datasets.check_name("dataset", feed.dataset)
-        for stored in datasets.batches_so_far(etcd, feed.dataset)[0]:
-            keep = columns.typed_as(keep, stored.kept)
+    keep = _typed_keep(etcd, feed) if any(map(conversion.has_suffix, feed.paths)) else feed.keep
     try:
         if not feed.rejects:
             return add(feed.paths, keep, stamp)
@@ -72,6 +68,16 @@ def ingest_feed(
             f"if the feed was withdrawn, `kestrel drop {feed.dataset} {batch.name}`"
         )
     return None
+
+
+def _typed_keep(etcd: Etcd, feed: Feed) -> list[str]:
+    """The columns to keep, and any key, marked where the dataset holds them as text."""
+    datasets.check_name("dataset", feed.dataset)
+    batches = datasets.batches_so_far(etcd, feed.dataset)[0]
+    types = {name: kind for batch in batches for name, kind in batch.kept.items() if kind != "null"}
+    has_text_keys = any(types.get(batch.key or "") == "string" for batch in batches)
+    key = [columns.AsText(feed.reading.id_column)] if has_text_keys else []
+    return columns.typed_as(feed.keep, types) + [name for name in key if name != columns.NO_IDS]
 
 
 def unchanged_batch(config: Config, etcd: Etcd, feed: Feed) -> Acknowledgement | None:
