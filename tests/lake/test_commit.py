@@ -454,6 +454,7 @@ def before_request(s3, request: bytes, action):
                 if re.match(request, data):
                     action()
                 sink.sendall(data)
+        with contextlib.suppress(OSError):
             sink.shutdown(socket.SHUT_WR)
 
     def relay(client, *_):

@@ -1,4 +1,4 @@
-"""Lets a process fork while another of its threads has Kestrel import something.
+"""Lets a process fork while another of its threads has Kestrel import something, and refuses what no child can do.
 
 The child has no such thread, so it would wait for ever for Python's lock on that module. Kestrel and its libraries
 import much on first use, so the fork waits for the import to end. See `journal/bugs/forked-during-an-import.md`.
@@ -12,6 +12,8 @@ import sys
 import time
 from types import FrameType
 
+from kestrel.errors import InputError
+
 #: A fork waits no longer than this, since the import may itself be waiting for the thread that forks.
 _PATIENCE_SECONDS = 10.0
 _POLL_SECONDS = 0.002
@@ -20,6 +22,17 @@ _FIRST_USES = ("_find_and_load", "_gettempdir", "_get_candidate_names")
 
 #: The other threads that were inside Kestrel at the last fork.
 _callers: set[int] = set()
+#: The process that first used each library that keeps threads of its own.
+_users: dict[str, int] = {}
+
+
+def claim(library: str, what: str) -> None:
+    """Raises `InputError` in a child whose parent has used `library`. It would wait for ever for the parent's threads."""
+    if _users.setdefault(library, os.getpid()) != os.getpid():
+        raise InputError(
+            f"{what} cannot be reached from a process that was forked after its parent had used {library}; "
+            'start it with multiprocessing.get_context("spawn")'
+        )
 
 
 @functools.cache

@@ -59,6 +59,9 @@ def delta_options(url: str) -> dict[str, str]:
     """The `storage_options` with which `deltalake` reaches the bucket of `url`, for the next few minutes."""
     options = obstore_options(url)
     credential = options.pop("credential_provider", dict)()
+    # The library reads this variable for itself, and takes only a boolean where AWS has "requester".
+    if os.environ.get("AWS_REQUEST_PAYER", "").lower() == "requester":
+        options["aws_request_payer"] = "true"
     return options | {name: value for name, value in credential.items() if isinstance(value, str)}
 
 

@@ -20,9 +20,16 @@ from pathlib import Path
 from typing import NamedTuple
 
 from kestrel import _native
-from kestrel.core import extras
+from kestrel.core import extras, forks
 from kestrel.core.files import sync, sync_folders_above
-from kestrel.errors import AccessDeniedError, InputError, NotFoundError, StorageError, UnavailableError
+from kestrel.errors import (
+    AccessDeniedError,
+    InputError,
+    KestrelError,
+    NotFoundError,
+    StorageError,
+    UnavailableError,
+)
 from kestrel.io.lake import aws
 
 _URL = re.compile(r"((?:s3a?|gs|az|abfss?)://[^/]+)/?(.*)", re.DOTALL)
@@ -197,7 +204,10 @@ class Reader(io.RawIOBase):
 
 
 def _backend(url: str) -> _Bucket | _Disk:
-    return _bucket(_URL.fullmatch(url)[1], _cloud_settings()) if is_url(url) else _Disk()
+    if not is_url(url):
+        return _Disk()
+    forks.claim("obstore", url)
+    return _bucket(_URL.fullmatch(url)[1], _cloud_settings())
 
 
 def _cloud_settings() -> frozenset:
@@ -301,21 +311,31 @@ def _explained(url: str, *expected: type[Exception]) -> Iterator[None]:
     except expected:
         raise
     except (exceptions.BaseError, FileNotFoundError, ValueError) as error:
-        text = str(error).partition("\n\nDebug source")[0]
-        code = re.search(r"<Code>(\w+)</Code>", text)
-        reason = code[1] if code else " ".join(text.split())
-        status = re.search(r"status code: (\d+)", text)
-        status = int(status[1]) if status else None
-        if isinstance(error, FileNotFoundError | exceptions.NotFoundError) or status == 404:
-            raise NotFoundError(f"{url}: there is no such bucket or object; check its name") from None
-        refusals = exceptions.PermissionDeniedError | exceptions.UnauthenticatedError
-        if isinstance(error, refusals) or status in (401, 403) or "token request" in text:
-            raise AccessDeniedError(
-                f"{url}: access is denied ({reason}); check the credential and what it may do"
-            ) from None
-        if isinstance(error, ValueError | exceptions.InvalidPathError):
-            raise InputError(f"cannot use {url}: {reason}") from None
-        raise UnavailableError(f"{url}: {reason}; check the store's endpoint and the network") from None
+        is_absent = isinstance(error, FileNotFoundError | exceptions.NotFoundError)
+        is_refused = isinstance(error, exceptions.PermissionDeniedError | exceptions.UnauthenticatedError)
+        is_invalid = isinstance(error, ValueError | exceptions.InvalidPathError)
+        raise failure(
+            url, str(error), 404 if is_absent else 403 if is_refused else None, is_invalid
+        ) from None
+
+
+def failure(url: str, text: str, status: int | None = None, is_invalid: bool = False) -> KestrelError:
+    """The error for a failed request to a bucket, from the `text` in which a library describes it."""
+    text = re.sub(r"\x1b\[\d+m|↳", "", text.partition("\n\nDebug source")[0])
+    code, quoted = re.search(r"<Code>(\w+)</Code>", text), re.search(r"status code:?\s+(\d+)", text)
+    reason, status = (
+        code[1] if code else " ".join(text.split()),
+        status or (int(quoted[1]) if quoted else None),
+    )
+    if status == 404:
+        return NotFoundError(f"{url}: there is no such bucket or object; check its name")
+    if status in (401, 403) or "token request" in text:
+        return AccessDeniedError(
+            f"{url}: access is denied ({reason}); check the credential and what it may do"
+        )
+    if is_invalid:
+        return InputError(f"cannot use {url}: {reason}")
+    return UnavailableError(f"{url}: {reason}; check the store's endpoint and the network")
 
 
 class _Disk:

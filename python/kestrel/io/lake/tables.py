@@ -16,6 +16,7 @@ from typing import NamedTuple
 import numpy as np
 import pyarrow as pa
 
+from kestrel.core import forks
 from kestrel.core.parallel import in_parallel
 from kestrel.errors import InputError, KestrelError
 from kestrel.io.lake import aws, checkpoints, logs, store
@@ -124,6 +125,10 @@ def _reading(url: str, kind: str, extra: str) -> Iterator[None]:
     except KestrelError:
         raise
     except Exception as error:  # noqa: BLE001 - Neither library has one class for its errors.
+        if store.is_url(url) and re.search(
+            r"Generic (S3|GCS|MicrosoftAzure) error|Error performing", str(error)
+        ):
+            raise store.failure(url, str(error)) from None
         raise InputError(f"{url} is a table of {kind} that cannot be read: {error}") from None
 
 
@@ -135,6 +140,7 @@ def _delta(root: str, version: int | None, log: list[store.Object], other_logs: 
         return pa.table(then.get_add_actions())["path"].to_pylist()
 
     options = {"allow_http": "true"} | (aws.delta_options(root) if aws.is_s3(root) else {})
+    forks.claim("deltalake", root)
     uri = store.as_uri(root)
     # The library names a file by where the table's links lead. It decodes that twice, and would find another's log.
     if escape := re.search("%[0-9A-Fa-f]{2}", resolved := store.locate(urllib.parse.unquote(uri))):
