@@ -8,6 +8,8 @@
 
 **Fix.** An empty listing has an error of its own, `NoFiles`. In a bucket as on a disk, such a folder is an empty feed only if it holds nothing but markers.
 
+**What an independent check of the fix found.** An empty day from Databricks has more markers than `_SUCCESS`, and was refused. Those count as markers now.
+
 **Test.** `test_a_feed_is_empty_only_if_it_holds_nothing_but_markers` in `tests/lake/test_locations.py`.
 
 **Cost.** None.

@@ -10,6 +10,8 @@
 
 **What did not work.** Two caches, for the exact and the unpadded values, were filled one after the other, and threads read the second too early: they are now one entry. Refusing a file because one of its words is a card of the result was dropped on paper, since a filter sees one piece at a time and the verdict would depend on the plan. So a line `C7 stolen` in a file without a header is still one value, as `7 Eleven` must be.
 
+**What an independent check of the fix found.** The first fix took any row that named the column for a header, unless it had exactly the header's shape, and then refused it. So a payment type `card` lost every later card, and a country `ID` refused Kestrel's own list. Now a line that fits as a row, with something like a card in its place, is a row. Padding still counted for Parquet, pandas' `4111….0` matched nothing, and the checks for other columns applied only without a header: all are mended.
+
 **Test.** `tests/local/test_exclusions.py`.
 
-**Cost.** Names with two spaces in a row need a header above them. One value that looks like a file or a list must be given to `--where`.
+**Cost.** A lone name such as `SHOP  123` looks like two columns, and needs a second column or Parquet. One value that looks like a file or a list must be given to `--where`.

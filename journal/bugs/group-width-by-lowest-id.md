@@ -8,6 +8,8 @@
 
 **Fix.** Every pair of its anchors is measured.
 
+**What an independent check of the fix found.** A stray point between two repeated vectors can be a set's anchor, which gave 0.0015 for 0.002. The true diameter would need the vectors of all members in one task, and the scoring stages have none. So the manual's definition now names the anchors.
+
 **Test.** `test_a_groups_width_does_not_depend_on_its_ids` in `tests/local/test_scores.py`.
 
 **Cost.** At most 8.4 million distances in one task, for one group of 4,096 sets. Committed results keep their widths.

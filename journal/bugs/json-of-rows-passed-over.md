@@ -10,6 +10,8 @@
 
 **What did not work.** Refusing all JSON, or all with nested numbers, is simpler. It was dropped on paper, since it refuses the notes and manifests that lie beside ordinary feeds.
 
+**What an independent check of the fix found.** Repeated keys also refused a scaler's statistics and a schema, and rows that named an input passed for a manifest. Both rules are deleted. JSON now may hold rows if it has values under two of the Parquet's columns, or fractions in a list of records or under the numbers of rows.
+
 **Test.** `test_json_is_passed_over_only_if_it_holds_no_rows` in `tests/lake/test_locations.py`.
 
-**Cost.** A file of statistics by column looks like rows, and needs a name that begins with `_`.
+**Cost.** A list of records with fractions, such as a log of training, looks like rows, and needs a name that begins with `_`.

@@ -10,6 +10,8 @@
 
 **What did not work.** Refusing every later file of a catalog also refused a table whose `vN` are copies of those files.
 
+**What an independent check of the fix found.** A catalog that takes over a table of `vN` counts from 0 again, so its files looked older. Any catalog's file beside a `vN` now counts as later.
+
 **Test.** `test_a_hint_that_may_lag_behind_a_catalog_is_refused` in `tests/lake/test_locations.py`.
 
 **Cost.** One listing of the metadata folder.

@@ -68,6 +68,9 @@ def test_a_hint_that_may_lag_behind_a_catalog_is_refused(tmp_path):
     assert_reads(folder, range(100))
     table.delete("id < 10")
     assert_refused([folder], "its version hint may lag behind")
+    next(folder.glob("metadata/00001-*.json")).rename(folder / "metadata/v7.metadata.json")
+    (folder / "metadata/version-hint.text").write_text("7")
+    assert_refused([folder], "its version hint may lag behind")
 
 
 CHANGES = {
@@ -99,6 +102,7 @@ def test_a_feed_is_empty_only_if_it_holds_nothing_but_markers(tmp_path, publish)
     (tmp_path / "in/table/a.parquet").unlink()
     write(tmp_path / "in/drafts/_temporary/0/a.parquet", 0)
     (tmp_path / "in/empty").mkdir()
+    (tmp_path / "in/empty/_committed_1").write_text('{"added": [], "removed": []}')
     for name in (names := ["table", "drafts", "empty"]):
         (tmp_path / "in" / name / "_SUCCESS").touch()
     root = publish(tmp_path / "in")
@@ -115,10 +119,12 @@ def test_a_folder_that_spark_is_still_committing_is_refused(tmp_path, publish): 
         write(tmp_path / f"in/{name}/_temporary/0/{draft}/day=1/b.parquet", 100)
         if name != "first":
             (tmp_path / f"in/{name}/_SUCCESS").touch()
+    write(tmp_path / "in/later/day=0/a.parquet", 200)
     root = publish(tmp_path / "in")
     for path in ("first", "first/day=1", "later"):
         assert_refused([f"{root}/{path}"], "Spark has not finished")
     assert_reads(f"{root}/done", range(100))
+    assert_reads(f"{root}/later/day=0", range(200, 300))
 
 
 def test_json_is_passed_over_only_if_it_holds_no_rows(tmp_path):
@@ -126,11 +132,17 @@ def test_json_is_passed_over_only_if_it_holds_no_rows(tmp_path):
     frame[:60].to_parquet(tmp_path / "day.parquet")
     for late in (frame[60:], frame[99:]):
         texts = [late.to_json(orient=orient) for orient in ("columns", "index", "table")]
-        for text in [*texts, json.dumps({"rows": late.to_dict("records")}), late.iloc[0].to_json()]:
+        for text in [
+            *texts,
+            json.dumps({"corrects": "day.parquet", "rows": late.to_dict("records")}),
+            late.iloc[0].to_json(),
+        ]:
             (tmp_path / "other.json").write_text(text)
             assert_refused([tmp_path], "other.json may hold rows")
     for notes in (
         {"id": 7, "model": {"dim": 3, "rate": 0.01}},
+        {name: {"mean": 0.5, "std": 2} for name in "xyz"},
+        {"fields": [{"id": 1, "name": "x"}, {"id": 2, "name": "y"}], "counts": {"0": 49, "1": 1}},
         {"files": [{"path": "day.parquet", "size": 1}, {"path": "README", "size": 2}]},
     ):
         (tmp_path / "other.json").write_text(json.dumps(notes))

@@ -62,6 +62,8 @@ def of_column(column, text):
         "#1   \n #2,\n#3",
         "#1\n" * 30 + "#2\nNAME\n#3\n",
         "Frozen cards\nExported,2027-01-08\n\nNAME\n#1\n#2\n#3\n",
+        "NAME,paid_by,note\n#1,NAME\n#2,NAME,x\n#3,7NAME\n",
+        "why,NAME\nNAME; pin,#1\na,#2\nb,#3\n",
         "#1\nNAME,score\n#2,9\n#3,8\n",
         "\ufeffNAME\r\n#1\r\n#2\ufeffNAME\r\n#3\r\n",
         "\ufeff#1\r\n\ufeff#2\r\n#3\r\n",
@@ -82,7 +84,9 @@ def test_every_card_of_a_file_is_left_out(left_out, column, text):
         "NAME why\n#1 lost\n",
         '{"NAME": "#1"}\n{"NAME": "#2"}\n',
         "NAME\n#1NAME\n#2\n",
-        "NAME,shop\n#1,NAME\n#2,a\n",
+        "NAME,shop\n#1,a\nwhy,NAME\nlost,#2\n",
+        "NAME,why\n#1,lost\n#2;stolen\n",
+        "NAME\n#1\n#2    stolen\n",
     ],
 )
 def test_a_file_whose_cards_are_in_doubt_is_refused(left_out, column, text):
@@ -95,6 +99,8 @@ def test_a_file_whose_cards_are_in_doubt_is_refused(left_out, column, text):
         "--exclude=code=frozen",
         "--exclude=code=absent.csv",
         "--exclude=code=C1,C2",
+        "--exclude=code=C1, C2",
+        "--exclude=code=C1\nC2",
         "--where=code!=@frozen",
         f"--where=long!='{LONG}'",
         f"--where=long!= {LONG}",
@@ -105,6 +111,13 @@ def test_a_file_whose_cards_are_in_doubt_is_refused(left_out, column, text):
 )
 def test_an_option_that_would_leave_nothing_out_is_refused(left_out, option):
     assert left_out(option, "C1\n") is None
+
+
+def test_cards_are_known_as_other_programs_write_them(left_out, tmp_path):
+    assert left_out("--exclude=long=@frozen", f'{LONG + 1}.0\n\'{LONG + 2}\n="{LONG + 3}"') == {1, 2, 3}
+    pq.write_table(pa.table({"code": ["C1", "C2 ", None]}), tmp_path / "list.parquet")
+    assert left_out("--exclude=code=@list.parquet") == {1, 2}
+    assert left_out("--exclude=code=C1") == {1}
 
 
 def test_values_from_python_are_honoured_or_refused(result):

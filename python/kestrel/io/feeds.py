@@ -4,7 +4,8 @@ import contextlib
 import hashlib
 import json
 import os
-from collections.abc import Callable, Iterator, Sequence
+import re
+from collections.abc import Callable, Collection, Iterator, Sequence
 from typing import NamedTuple
 
 from kestrel.core.files import sync
@@ -14,7 +15,8 @@ from kestrel.io.lake import conversion, listing, store
 #: How many bad rows a feed may have, unless the user says.
 REJECTS_DEFAULT = 100
 _IN_MEMORY = {b"tmpfs", b"devtmpfs", b"ramfs", b"rootfs", b"hugetlbfs"}
-_MARKERS = {"_SUCCESS", "._SUCCESS.crc"}
+#: What Spark and Databricks leave of a write without rows.
+_MARKER = re.compile(r"\.?_(SUCCESS|(common_)?metadata|(started|committed)_\w+)(\.crc)?")
 
 
 class Rejects(NamedTuple):
@@ -44,9 +46,9 @@ def _is_empty(path: str) -> bool:
     except pinning.NoFiles:
         url = store.locate(path)
         if not store.is_url(url):
-            return _MARKERS.issuperset(os.listdir(url))
+            return _has_only_markers(os.listdir(url))
         names = {each.url[len(url) + 1 :] for each in store.below(url)} - {""}
-        return "_SUCCESS" in names and names <= _MARKERS
+        return bool(names) and _has_only_markers(names)
 
     def has_rows(file: pinning.PinnedFile) -> bool:
         if conversion.has_suffix(file.object.url):
@@ -54,6 +56,10 @@ def _is_empty(path: str) -> bool:
         return bool(listing.matrix_suffix(file.object) or pinning.ParquetRows(file).rows)
 
     return not any(map(has_rows, files))
+
+
+def _has_only_markers(names: Collection[str]) -> bool:
+    return not names or ("_SUCCESS" in names and all(map(_MARKER.fullmatch, names)))
 
 
 def stamp(paths: Sequence[str | os.PathLike[str]], options: Sequence[object]) -> str:

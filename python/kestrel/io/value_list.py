@@ -8,15 +8,18 @@ from collections.abc import Iterator
 from pathlib import Path
 from typing import Any, NamedTuple
 
-from kestrel.core.text import from_cell
+from kestrel.core.text import from_cell, texts
 from kestrel.errors import InputError
 
 _SEPARATORS = ",;\t|"
 
-#: Of JSON, and of columns that are lined up with spaces.
-_LIKE_A_TABLE = re.compile(r"""\A\s*[\[{]+\s*(["']|\Z)|\S  +\S""")
+_LIKE_JSON = re.compile(r"""[\[{]+\s*(["']|\Z)""")
+#: A card as pandas writes it once its column has a blank, or as a spreadsheet is told that it is text.
+_DRESSED_NUMBER = re.compile(r"""(\d{4,})\.0|'(\d+)|="(\d+)\"""")
 _LIKE_A_CARD = re.compile(r"(?!\d{4}-\d\d-\d\d)(?=\D*\d)[\w-]+")
-_LIKE_MANY = re.compile(r".+\.(csv|tsv|txt|parquet)|[\w-]+(,[\w-]+)+", re.IGNORECASE)
+_LIKE_MANY = re.compile(
+    r".+\.(csv|tsv|txt|parquet)|[\w-]+([,\n][\w-]+)+|[\w-]*\d(, [\w-]*\d)+", re.IGNORECASE
+)
 
 
 class Cell(str):
@@ -49,7 +52,7 @@ def values_of(given: str, column: str) -> list[Any]:
             f"or that very value with --where {column}!=VALUE"
         )
     # A null is listed as an empty text is.
-    return [given] if given else ["", None]
+    return [Cell(given)] if given else ["", None]
 
 
 def read_values(path: str, column: str) -> list[Any]:
@@ -59,7 +62,7 @@ def read_values(path: str, column: str) -> list[Any]:
         return (
             _from_parquet(data, path, column)
             if data.startswith(b"PAR1")
-            else _from_text(data.decode(), path, column)
+            else [each for cell in _from_text(data.decode(), path, column) for each in _readings(cell)]
         )
     except OSError as error:
         raise InputError(f"cannot read {path}: {error.strerror or error}") from None
@@ -91,7 +94,14 @@ def _from_parquet(data: bytes, path: str, column: str) -> list[Any]:
         raise InputError(f"cannot read {path}: {error}") from None
     if (place := _place(column, table.column_names, path)) is None:
         raise InputError(f"{path} has no column {column}, only {', '.join(table.column_names)}")
-    return list(table.column(place).drop_null())
+    values = table.column(place).drop_null()
+    is_text = re.match(r"(dictionary<values=)?(large_)?string", str(values.type))
+    return [Cell(text.strip()) for text in texts(values)] if is_text else list(values)
+
+
+def _readings(cell: Cell) -> list[Cell]:
+    found = _DRESSED_NUMBER.fullmatch(cell)
+    return [Title(cell), Cell("".join(found.groups("")))] if found else [cell]
 
 
 def _from_text(text: str, path: str, column: str) -> list[Cell]:
@@ -109,7 +119,7 @@ def _from_text(text: str, path: str, column: str) -> list[Cell]:
     words = [list(map(_folded, row[0].split())) for row in rows[:2]]
     is_headed = [_folded(column) in each for each in words] == [True, False]
     for row in rows:
-        if is_headed or any(row[1:]) or re.search(f"[{_SEPARATORS}]", row[0]) or _LIKE_A_TABLE.search(row[0]):
+        if is_headed or any(row[1:]) or re.search(f"[{_SEPARATORS}]", row[0]):
             raise InputError(
                 f"{path} has several columns, as in {','.join(row)!r}, and none is headed {column}; save it as CSV with that header"
             )
@@ -130,13 +140,8 @@ def _records(lines: list[str], path: str, column: str) -> Iterator[tuple[_Header
     """Each row after the last header before it. A header has no cells, and a line above the first is one cell."""
     header, at = None, 0
     while at < len(lines):
-        if found := _header(lines[at], path, column):
-            # A merchant can call itself "card_id", so a row is taken for a header only if nothing else explains it.
-            is_row = header and (found.separator, len(found.names)) == (header.separator, len(header.names))
-            if header and is_row and found.place != header.place and set(found.names) != set(header.names):
-                raise InputError(
-                    f"{path} has the line {lines[at].strip()!r}, which may be a row or another header"
-                )
+        found = _header(lines[at], path, column)
+        if found and (not header or _follows(header, found, lines[at], path)):
             yield (header := found), []
         elif header:
             rows = _rows(lines, at, header.separator)
@@ -156,6 +161,24 @@ def _header(line: str, path: str, column: str) -> _Header | None:
     return None
 
 
+def _follows(header: _Header, other: _Header, line: str, path: str) -> bool:
+    """Whether `line`, which names the column, is the `other` header and no row. A country may be called ID."""
+    cells = _split(line, header.separator)
+    if (
+        len(cells) == 1
+        or not header.place < len(cells) <= len(header.names)
+        or set(other.names) == set(header.names)
+    ):
+        return True
+    if _folded(cell := cells[header.place].strip()) == header.names[header.place]:
+        return True
+    if _LIKE_A_CARD.fullmatch(cell):
+        return False
+    raise InputError(
+        f"{path} has the line {line.strip()!r}, which may be a row or another header; save the list as Parquet"
+    )
+
+
 def _titles(line: str, header: _Header, path: str) -> list[Cell]:
     """What a line above the first header may stand for. It may be of another file, to which this one was added."""
     cells = [cell.strip() for cell in max((_split(line, each) for each in _SEPARATORS), key=len)]
@@ -170,12 +193,16 @@ def _titles(line: str, header: _Header, path: str) -> list[Cell]:
 
 
 def _cell(row: list[str], header: _Header, path: str, column: str) -> Cell:
-    cell = row[header.place].strip() if len(row) > header.place else None
+    cell = "".join(row[header.place : header.place + 1]).strip()
     # A file that does not end its last line runs into the next one's header.
-    is_run_on = any(re.search(rf"\d{re.escape(column)}\Z", each, re.IGNORECASE) for each in row)
-    is_split = len(header.names) == 1 and "\t" in (cell or "")
-    if cell is None or is_run_on or is_split or "".join(row[len(header.names) :]).strip():
-        raise InputError(f"{path} has the row {row!r}, which does not fit its header")
+    is_run_on = re.search(rf"\d{re.escape(column)}\Z", cell, re.IGNORECASE)
+    fields = re.split(rf"[{_SEPARATORS[1:]}]|  +", cell)
+    has_columns = _LIKE_JSON.match(cell) or (len(fields) > 1 and any(map(_LIKE_A_CARD.fullmatch, fields)))
+    is_misread = len(row) == 1 and (is_run_on or has_columns)
+    if is_misread or len(row) <= header.place or "".join(row[len(header.names) :]).strip():
+        raise InputError(
+            f"{path} has the row {row!r}, which does not fit its header, or is not one value; save it as CSV"
+        )
     if re.fullmatch(r"\d[.,]\d+E\+\d+", cell):
         raise InputError(f"{path} has {cell}, which a spreadsheet has rounded; save that column as text")
     return Cell(cell)

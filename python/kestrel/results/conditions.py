@@ -96,11 +96,12 @@ def _parse(text: str, names: Sequence[str]) -> Condition:
         value = _unquoted(value)
     # A value that matches nothing empties the list under `=`, but under `!=` it leaves nothing out, in silence.
     columns = [*known, r"\w+"] if operator == "!=" else known if space else []
-    if any(re.search(rf"\s(and|or|&&?)\s+{each}{_OPERATOR}", value, re.IGNORECASE) for each in columns):
+    if any(re.search(rf"\s(and|or|&&?)[\s(]+{each}{_OPERATOR}", value, re.IGNORECASE) for each in columns):
         raise InputError(f"--where is {text!r}; give each condition a --where of its own")
     # A null is listed as an empty text is.
     values = _listed(name, value) if value or operator in _ORDERS else ["", None]
-    meant = value if space or operator in _ORDERS else _unquoted(value.removeprefix("="))
+    is_plain = operator in _ORDERS or (space and not found[4].startswith("="))
+    meant = value if is_plain else _unquoted(value.removeprefix("="))
     return Condition(name, operator, values + [_Unquoted(meant)] * (meant not in (value, "")))
 
 

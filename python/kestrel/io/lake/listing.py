@@ -93,7 +93,7 @@ def search(location: Location) -> list[store.Object]:
     verdicts = in_parallel(lambda file: other_files.is_input(file, named), others, REQUESTS_AT_ONCE)
     rowless = {each for each, is_input in zip(others, verdicts, strict=True) if not is_input}
     files = [each for each in found if each not in rowless]
-    spark.refuse_uncommitted(files, listed)
+    spark.refuse_uncommitted(files, listed, None if location.is_glob else store.locate(location.root))
     return files
 
 

@@ -25,8 +25,12 @@ _LIKE_ROWS = re.compile(
     re.MULTILINE | re.VERBOSE,
 )
 _TEXT_BYTES_MAX = 64 << 10
-#: A key of JSON whose value is a number, or a list that begins with one.
-_KEY_OF_NUMBER = re.compile(rb'"([^"]*)"\s*:\s*(?:\[\s*)?"?-?\d[\d.eE+-]*"?\s*[,}\]]')
+#: Fractions in a list of records, or under the numbers of rows.
+_LIKE_RECORDS = re.compile(rb'(\[\s*\{[^{}]*:|"\d+"\s*:(\s*\{[^{}]*:)?)\s*-?\d+\.\d')
+#: A key of JSON that holds a number, a list, or numbers by row. Statistics of a column are none of those.
+_KEY_OF_VALUES = re.compile(
+    rb'"([^"]*)"\s*:(?=\s*(?:\{\s*"(?!mean|min|max|std|count)[^"]*"\s*:\s*)?(?:\[|"?-?\d))'
+)
 
 
 def is_input(file: store.Object, inputs: Sequence[store.Object]) -> bool:
@@ -47,17 +51,10 @@ def is_input(file: store.Object, inputs: Sequence[store.Object]) -> bool:
 
 
 def _has_records(text: bytes, inputs: Sequence[store.Object]) -> bool:
-    """However JSON nests a table, its numbers have keys that repeat, that count the rows, or that name its columns.
-
-    A manifest repeats its keys too, but it names the files.
-    """
-    keys = [key.decode(errors="replace").casefold() for key in _KEY_OF_NUMBER.findall(text)]
-    words = set(re.split(rb'["/]', text))
-    if not keys or any(os.fsencode(os.path.basename(file.url)) in words for file in inputs):
-        return False
-    return (
-        len(set(keys)) < len(keys) or any(map(str.isdecimal, keys)) or len(_columns(inputs) & set(keys)) > 1
-    )
+    """However JSON nests a table of the same rows, it has values under the names of their columns."""
+    keys = {key.decode(errors="replace").casefold() for key in _KEY_OF_VALUES.findall(text)}
+    columns = _columns(inputs) if keys else set()
+    return bool(_LIKE_RECORDS.search(text)) or len(columns & keys) >= (1 if len(columns) == 1 else 2)
 
 
 def _columns(inputs: Sequence[store.Object]) -> set[str]:

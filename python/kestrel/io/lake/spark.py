@@ -29,10 +29,12 @@ class _UnreadableLog(InputError):
     """A log does not say which files count."""
 
 
-def refuse_uncommitted(files: Iterable[store.Object], listed: Iterable[store.Object] | None = None) -> None:
+def refuse_uncommitted(
+    files: Iterable[store.Object], listed: Iterable[store.Object] | None, whole: str | None
+) -> None:
     """Raises `InputError` if a log does not count one of `files`, or counts one that is gone from their folders.
 
-    For a bucket, `listed` has everything below those folders.
+    For a bucket, `listed` has everything below those folders. `whole` is the folder that is read, unless a glob chose among them.
     """
     chosen = _by_folder(file.url if store.is_url(file.url) else store.locate(file.url) for file in files)
     if listed is None:
@@ -54,7 +56,10 @@ def refuse_uncommitted(files: Iterable[store.Object], listed: Iterable[store.Obj
     for table, folders in partitions.items():
         # A partition's own drafts or log would be in the listing, which saves requests for each.
         if listed is None or table not in present or table in drafting:
-            _refuse_unfinished(table)
+            _refuse_unfinished(
+                table,
+                None if table in folders or (whole and f"{table}/".startswith(f"{whole}/")) else folders,
+            )
         if listed is not None and table in present and f"{table}/{_SINK_LOG}" not in present:
             continue
         if (written := _live_in_sink(table)) is None:
@@ -82,16 +87,19 @@ def refuse_named(paths: Iterable[str]) -> None:
                     )
 
 
-def _refuse_unfinished(table: str) -> None:
+def _refuse_unfinished(table: str, partitions: list[str] | None) -> None:
     """Hadoop's committer moves each task's files out of `_temporary/0`, removes that, and then writes `_SUCCESS`.
 
     Beside that marker, a killed attempt may leave drafts. Those of a task that has finished belong to a later write.
+    If only some `partitions` are read, only their drafts count.
     """
     drafts = f"{table}/{_DRAFTS}"
     with contextlib.suppress(AccessDeniedError):
         names = [each.url[len(drafts) :] for each in store.below(drafts)] + ["/0/"] * os.path.isdir(
             f"{drafts}/0"
         )
+        if partitions is not None:
+            names = [name for name in names if any(f"{each[len(table) :]}/" in name for each in partitions)]
         pending = r"/\d+/task_" if names and store.head(f"{table}/_SUCCESS") else r"/\d+/"
         if any(re.match(pending, name) for name in names):
             raise InputError(

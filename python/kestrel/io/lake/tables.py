@@ -50,7 +50,7 @@ _SPARK_COUNTS = {
     "MERGE": {("add",): ("numTargetFilesAdded",), ("remove",): ("numTargetFilesRemoved",)},
 }
 
-_ICEBERG_VERSION = re.compile(r"/metadata/(?P<v>v?)(?P<number>\d+)(-[^/]+|\.gz)?\.metadata\.json\Z")
+_ICEBERG_VERSION = re.compile(r"/metadata/(?P<v>v?)(?P<number>\d+)(-[0-9a-f-]{36})?(\.gz)?\.metadata\.json\Z")
 
 
 class Column(NamedTuple):
@@ -290,10 +290,12 @@ def _latest_metadata(folder: str) -> str:
     ):
         if is_commit and number >= first:
             latest, first = file.url, number
-        elif number > first:
+        elif not is_commit:
             drafts[number] = file
     last, chosen = max(drafts, default=-1), store.head(latest)
-    if last > first and chosen and store.read(drafts[last]) != store.read(chosen):
+    # A catalog that takes a table over counts from 0 again.
+    is_own_count = not latest.rpartition("/")[2].startswith("v")
+    if last > (first if is_own_count else -1) and chosen and store.read(drafts[last]) != store.read(chosen):
         raise ValueError(
             f"its version hint may lag behind {drafts[last].url}; name the metadata file that its catalog points to"
         )
