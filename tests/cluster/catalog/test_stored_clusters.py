@@ -82,6 +82,7 @@ class Stored:
         "6ea3dbd",
         "08b52fe",
         "91b70f1",
+        "91b70f1 from its backup",
         "6ea3dbd on the user's etcd",
         "6ea3dbd restored",
     ],
@@ -106,11 +107,21 @@ def stored(request, tmp_path_factory):
                 shutil.copy(folder / "etcd.db", database / "db")
                 stored.kestrel("restore", folder / "old", "--overwrite")
             stored.cluster.up()
+            if how == "from its backup":
+                discard_the_unconfirmed_result(stored)
             yield stored
         finally:
             _stop([stored.cluster])
             if own:
                 own.stop()
+
+
+def discard_the_unconfirmed_result(stored):
+    """The running job was stored with its label written. A restore cannot know whether it then committed."""
+    folder = etcd.connect(stored.config).get(keys.JOBS + "running").value["folder"]
+    Rig.until(lambda: folder in [orphan["folder"] for orphan in stored.json("orphans")])
+    assert stored.json("jobs")[-1]["state"] == "failed"
+    stored.kestrel("orphans", "discard", folder, "--last-copy")
 
 
 def has_all_of(now: list[dict], then: list[dict], but: tuple[str, ...] = ()) -> bool:
@@ -224,9 +235,10 @@ def check_the_orphan(stored):
 
 
 def check_new_batches_and_jobs(stored):
+    by_position = ["--by-position"] * (stored.release != "91b70f1")  # Earlier ones recorded no names.
     for number, (dataset, options) in enumerate(OPTIONS.items(), 100):
         pq.write_table(table(dataset, number), path := stored.folder / f"inputs/{dataset}-new.parquet")
-        assert stored.json("ingest", dataset, path, "--batch=new", "--by-position", *options)["new"]
+        assert stored.json("ingest", dataset, path, "--batch=new", *by_position, *options)["new"]
         digest = digest_of_run(stored, dataset, f"new-{dataset}", "--k=3")
         rows = stored.rows(dataset, *(batch["name"] for batch in stored.json("batches", dataset)))
         if dataset == "keyed":  # Its rows are numbered by batch, so one process would give them other ids.
