@@ -17,6 +17,7 @@ from tests.cluster.restore.test_replaced_catalog import (
     paused,
     take_away,
     try_ingest,
+    until,
     wait_for_nodes_on,
     wait_until_none_is_written_off,
 )
@@ -99,3 +100,14 @@ def test_a_restore_by_a_file_of_three_does_not_overlook_added_control_hosts(star
     assert try_ingest(old, tmp_path, OUT_OF_REACH).returncode == 7
     new.kestrel("etcd", "write-off", *NEW)
     ingest(old, "restored", 0)
+
+
+def test_a_fourth_host_wakes_no_doubt_about_hosts_that_an_earlier_restore_left_out(start_cluster, tmp_path):
+    old = start_cluster(3, lease_seconds=4)
+    old.kestrel("backup", tmp_path / "backup")
+    crash(old, *OLD[1:])
+    old.kestrel("restore", tmp_path / "backup", "--without", *OLD[1:])
+    start_hosts(old, *OLD[1:])
+    until(lambda: not old.kestrel("etcd", "add", OLD[1], check=False).returncode)
+    wait_for_nodes_on(old, OLD)
+    ingest(with_added_hosts(old, 3), "grown", 0)

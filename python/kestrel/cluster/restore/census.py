@@ -53,11 +53,13 @@ def doubt(config: Config, etcd: Etcd) -> str | None:
     config = recorded.complete(config)
     in_order = list({**recorded.hosts, **config.hosts})
     sizes = dict.fromkeys(in_order, len(recorded.hosts or in_order)) | write_offs.by_host(counts)
-    if hosts := ", ".join(write_offs.by_host(left_out)):
+    if hosts := ", ".join(write_offs.still_left_out(left_out, at_restore)):
         return (
             f"too few hosts have joined the restored catalog, and the old one may still run on {hosts}: "
             "start every host, or if those are gone for good, `kestrel etcd write-off HOST...`"
         )
+    if left_out and (reason := _lone_voter(config, etcd)):
+        return reason
     silent, unsure, sure = {host.name for host in config.control_hosts}, set(), set()
     written_off = write_offs.of_newcomers(config, at_restore)
     if at_restore and written_off:

@@ -11,6 +11,7 @@ from kestrel.cluster.etcd.fence import Fence
 from kestrel.cluster.etcd.members import DESIRED_MEMBERS
 from kestrel.cluster.restore import census, exclusion
 from kestrel.cluster.restore.write_offs import (
+    AT_RESTORE,
     COUNTS_BY,
     LEFT_OUT,
     WRITTEN_OFF,
@@ -19,6 +20,7 @@ from kestrel.cluster.restore.write_offs import (
     ask_notes,
     by_host,
     give_up,
+    still_left_out,
 )
 from kestrel.errors import UnavailableError
 
@@ -53,8 +55,8 @@ class RollCall:
             Get(WRITTEN_OFF + self._me),
             Get(COUNTS_BY + self._me),
         ]
-        left_out, published, own, size = etcd.txn(then=gets, fast=True).reads
-        left_out, published, old = by_host(left_out), by_host(published), self._file.read()
+        left_out, published, own, size, at_restore = etcd.txn(then=[*gets, Get(AT_RESTORE)], fast=True).reads
+        left_out, published, old = still_left_out(left_out, at_restore), by_host(published), self._file.read()
         if self._me in left_out and not cold_start.is_superseded(report := self._disk.report(), report.seen):
             etcd.delete(LEFT_OUT + self._me)
         if left_out:

@@ -89,6 +89,12 @@ def by_host(entries: Iterable[Entry]) -> dict:
     return {entry.key.rpartition("/")[2]: entry.value for entry in entries}
 
 
+def still_left_out(entries: Iterable[Entry], at_restore: Iterable[Entry]) -> dict:
+    """`by_host` for `LEFT_OUT`. Those of a restore among three hosts mean nothing: it began with its second voter."""
+    had_room = all(exclusion.has_room_for_two(len(entry.value)) for entry in at_restore)
+    return by_host(entries) if had_room else {}
+
+
 def of_newcomers(config: Config, at_restore: Iterable[Entry]) -> dict[str, list[str]]:
     """A host that was appended has no note until it has told the catalog of one, and so has written off itself."""
     older = {host for entry in at_restore for host in entry.value}
