@@ -1,0 +1,139 @@
+"""Random nights with the script of docs/nightly.md leave the lists of cards that a plain model gives.
+
+`NIGHT_SEEDS="$(seq 20)" pytest tests/cluster/test_random_nights.py` plays other seeds.
+"""
+
+import csv
+import json
+import os
+from datetime import date, timedelta
+
+import pyarrow as pa
+import pyarrow.parquet as pq
+import pytest
+
+from tests.cluster.conftest import Rig
+from tests.cluster.nights import DIM, Feed, Story
+from tests.cluster.restore.test_across_a_restore import wait_for_workers
+from tests.cluster.test_nightly import night
+
+PINNED_SEEDS = [309, 1672]
+SEEDS = [int(seed) for seed in os.environ.get("NIGHT_SEEDS", "").split()] or PINNED_SEEDS
+NIGHTS = 11
+#: The nights cross a leap day and the end of a month.
+FIRST_NIGHT = date(2024, 2, 26)
+
+
+def name_of(day: int) -> str:
+    return str(FIRST_NIGHT + timedelta(day))
+
+
+class Bank:
+    """Takes the model's steps on a real cluster."""
+
+    def __init__(self, rig: Rig) -> None:
+        self.rig = rig
+        for folder in ("feeds", "reports", "backups"):
+            (rig.folder / folder).mkdir()
+
+    def deliver(self, day: int, feed: Feed) -> None:
+        cards, vectors = zip(*feed.values(), strict=True)
+        columns = {
+            "id": list(feed),
+            "vector": pa.array(vectors, pa.list_(pa.float32(), DIM)),
+            "card_id": cards,
+        }
+        (folder := self.rig.folder / "feeds" / name_of(day)).mkdir(exist_ok=True)
+        pq.write_table(pa.table(columns), folder / "part.parquet")
+
+    def drop(self, day: int) -> None:
+        self.rig.client.drop("cards", name_of(day))
+
+    def freeze(self, cards: list[str]) -> None:
+        with (self.rig.folder / "frozen.csv").open("a") as file:
+            file.writelines(f"{card}\n" for card in cards)
+
+    def night(self, day: int) -> int:
+        return night(self.rig, name_of(day))
+
+    def restore(self, day: int) -> None:
+        """Follows docs/recovery.md, as an operator who knows what was removed since the backup."""
+        rig, wanted = self.rig, self._catalog()
+        rig.kestrel("restore", rig.folder / f"backups/{name_of(day)}.etcd", "--overwrite")
+        wait_for_workers(rig, len(rig.config.nodes))
+        # This refuses the orphans whose places are taken, until those are removed again.
+        rig.kestrel("orphans", "adopt", "--all", check=False)
+        for folder, removal in self._catalog().items():
+            if folder not in wanted:
+                rig.kestrel(*removal)
+        left = {orphan["folder"] for orphan in json.loads(rig.kestrel("orphans", "--json").stdout)}
+        for folder in sorted(left & wanted.keys()):
+            rig.kestrel("orphans", "adopt", folder)
+        for folder in sorted(left - wanted.keys()):
+            if rig.kestrel("orphans", "adopt", folder, "--as-dropped", check=False).returncode:
+                rig.kestrel("orphans", "discard", folder, "--last-copy")
+        assert self._catalog() == wanted
+
+    def _catalog(self) -> dict[str, tuple[str, ...]]:
+        """The command that removes each batch and result, by its folder."""
+        client = self.rig.client
+        batches = {batch.folder: ("drop", "cards", batch.name) for batch in client.batches("cards")}
+        return batches | {
+            client.result(job["id"]).record.folder: ("delete", job["id"]) for job in client.jobs()
+        }
+
+    def lists(self) -> dict[str, list[tuple[str, float]]]:
+        """The cards and k-distances in each list, by its file's name."""
+        return {
+            path.name: sorted(
+                (row["card_id"], float(row["k_distance"]))
+                for row in csv.DictReader(path.read_text().splitlines())
+            )
+            for path in (self.rig.folder / "reports").glob("*.csv")
+            if not path.name.endswith(".rejects.csv")
+        }
+
+
+@pytest.mark.parametrize("seed", SEEDS)
+def test_random_nights_list_the_cards_that_the_model_lists(start_rig, seed):
+    story, bank = Story(seed), Bank(start_rig(3))
+    model, client = story.model, bank.rig.client
+    for step, *arguments in story.steps(NIGHTS):
+        print(step, arguments[0], flush=True)
+        assert getattr(bank, step)(*arguments) == getattr(model, step)(*arguments)
+        if step != "night":
+            continue
+        expected = {
+            f"{name_of(day)}.{ending}": [
+                (card, pytest.approx(cards[card], rel=1e-5)) for card in sorted(cards)
+            ]
+            for (day, ending), cards in model.lists.items()
+        }
+        assert bank.lists() == expected
+        assert [batch.name for batch in client.batches("cards")] == sorted(map(name_of, model.batches))
+        assert {job["id"] for job in client.jobs()} == set(map(name_of, model.jobs))
+
+
+def test_the_pinned_seeds_meet_every_situation():
+    met = set()
+    for story in map(Story, PINNED_SEEDS):
+        for step, *arguments in story.steps(NIGHTS):
+            getattr(story.model, step)(*arguments)
+        met |= story.model.met
+    assert met == {
+        "adoption of a mended batch",
+        "adoption of several batches",
+        "batch expires",
+        "batch on the window's first day",
+        "day too old",
+        "day without a feed",
+        "feed differs from its batch",
+        "frozen card",
+        "job expires",
+        "late feed",
+        "missed night",
+        "replay ingested before its original",
+        "rerun keeps a job whose oldest batch has expired",
+        "rerun searches anew beside later batches",
+        "second list of a mended feed",
+    }
