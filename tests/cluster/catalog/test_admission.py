@@ -7,6 +7,7 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
+from kestrel.cluster.catalog.admission import Vacancy
 from kestrel.errors import ConflictError, InputError
 
 
@@ -75,17 +76,20 @@ def test_of_two_slices_whose_types_no_one_type_holds_the_later_is_refused(rig, t
     assert finish() == InputError.exit_code
 
 
-def test_a_slice_with_keys_does_not_try_again_because_another_has_landed(rig, tmp_path):
+def test_a_slice_with_keys_does_not_try_again_because_another_has_landed(rig, monkeypatch):
     def keyed(first_id: int) -> pa.Table:
         return rig.points(10, first_id).set_column(0, "id", [[f"t{first_id + row}" for row in range(10)]])
 
+    def let_another_land_first(*arguments) -> bool:
+        monkeypatch.undo()
+        rig.client.ingest("slices", keyed(20))
+        assert Vacancy.record(*arguments), "the vacancy should have stayed open"
+        return True
+
     rig.client.ingest("slices", keyed(0))
-    finish = held_ingest(rig, "ingest.before_record", "slices", written(keyed(10), tmp_path / "a.parquet"))
-    rig.client.ingest("slices", keyed(20))
-    second_try = rig.arm("ingest.before_record", "error")
-    code = finish()
-    second_try.unlink(missing_ok=True)
-    assert code == 0
+    monkeypatch.setattr(Vacancy, "record", let_another_land_first)
+    rig.client.ingest("slices", keyed(10))
+    assert len(rig.client.batches("slices")) == 3
 
 
 def test_a_feed_without_rows_is_no_success_if_it_had_some(rig, tmp_path):
