@@ -236,3 +236,9 @@ def test_what_a_result_keeps_is_no_feature_when_new_points_are_scored():
         == 0
     )
     assert cli.main(["score", "./out", "a.csv", "--points=a.csv"]) == 0
+
+
+@pytest.mark.xfail(strict=True, reason="it cannot be told from the empty rows that a spreadsheet leaves")
+def test_a_last_row_of_missing_values_is_not_passed_over():
+    with pytest.raises(InputError, match="line 4"):
+        kestrel.knn(written("x,y\n1,2\n3,4\n,\n"))
