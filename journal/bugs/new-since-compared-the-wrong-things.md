@@ -9,6 +9,8 @@ compared, which for an input with keys is a row's number, and shifts with the wi
 
 **Fix.** A day stands in for a day, by the dates in the names (`results/stand_ins.py`). Where the names do not show what a pattern stands
 for, it is refused. A report names its `key`, which is compared in place of `id`. For earlier reports a kept column `key` is taken for it.
+The first fix took whatever follows a date for a host's slice, and so compared `DAY_06` with the last morning, and not the last evening.
+A second check found that. Only what follows a dot is a slice.
 
 **Test.** The first three tests in `tests/local/test_comparisons.py`.
 

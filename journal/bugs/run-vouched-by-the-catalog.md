@@ -9,8 +9,8 @@ the holders were down and a batch had been dropped. For a result with an earlier
 an empty list.
 
 **Fix.** Both use the one check of copies, which reads them back. If no remake is possible, lost gives exit 10, and unknown exit 7, each
-with the true obstacle. Only the batches are still judged by the catalog: the remake reads them anyway, and fails if it cannot.
+with the true obstacle. The kept columns, which lie in the batches, are read back too. Only the batches' shards are still judged by the catalog: the remake reads them anyway, and fails if it cannot.
 
 **Test.** `test_run_vouches_only_for_a_result_that_the_nodes_read_back` in `tests/cluster/jobs/test_remake.py`.
 
-**Cost.** A repeated `run` has the nodes read one copy of the result from their disks, so the client must reach them.
+**Cost.** A repeated `run` has the nodes read one copy of the result and its kept columns from their disks, so the client must reach them.

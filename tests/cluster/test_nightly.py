@@ -152,10 +152,18 @@ def test_a_missed_day_is_listed_and_no_wrong_or_repeated_day_changes_anything(st
     assert len(cards(f"{days_ago(2)}.csv")) == 50 and len(cards(f"{days_ago(2)}.late.csv")) == 70
 
 
+def test_tomorrows_night_counts_as_the_latest(rig, capfd):
+    (reports := rig.folder / "reports").mkdir(exist_ok=True)
+    (reports / ".latest").write_text(f"{days_ago(-1)}\n")
+    code = night(rig, days_ago(6))
+    shutil.rmtree(reports)
+    assert code == InputError.exit_code and "over 6 days before" in capfd.readouterr().err
+
+
 def test_a_day_whose_midnight_summer_time_skips_is_a_day(rig, monkeypatch, capfd):
     monkeypatch.setenv("TZ", "EET-2EEST,M4.5.5/0,M10.5.4/24")
     assert night(rig, "2023-04-28") == InputError.exit_code
-    assert re.fullmatch(r"nightly: there is no feed \S+\n", capfd.readouterr().err)
+    assert re.fullmatch(r"nightly: (there is no feed|\S+ is over 6 days) .*\n", capfd.readouterr().err)
 
 
 def test_a_night_catches_up_on_what_failed_nights_left(rig):

@@ -34,6 +34,10 @@ def compared(earlier: str, later: str, asked: str) -> list[str]:
         ("@1 @2 @3", "@4", "@3 @4", "@2 @3"),
         ("@1 @2.a", "@2.b", "@2*", "@2.a"),
         ("@1T00 @1T23", "@2T00", "@2T00", "@1T23"),
+        ("@1_06 @1_18", "@2_06", "@2_06", "@1_18"),
+        ("@1T06.a @1T18.a @1T18.b", "@2T06.a", "@2T06*", "@1T18.a @1T18.b"),
+        ("@1T18.a @2T06.a", "@2T18.a", "@2T18*", "@2T06.a"),
+        ("sun mon.a mon.b", "tue.a", "tue*", "mon.a mon.b"),
         ("sunday monday", "tuesday", "tuesday", "monday"),
     ],
 )
@@ -42,7 +46,7 @@ def test_a_day_stands_in_for_a_day(earlier, added, asked, expected):
 
 
 @pytest.mark.parametrize(
-    ("earlier", "added", "asked"), [("sun mon.a mon.b", "tue.a", "tue*"), ("@2.a @2.b", "@3.a @3.c", "@3.c")]
+    ("earlier", "added", "asked"), [("sun mon_a mon_b", "tue_a", "tue*"), ("@2.a @2.b", "@3.a @3.c", "@3.c")]
 )
 def test_a_stand_in_is_not_guessed(earlier, added, asked):
     with pytest.raises(errors.InputError, match="--exclude"):

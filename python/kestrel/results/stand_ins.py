@@ -1,7 +1,7 @@
 """Which batches of an earlier result `new_since` compares with those that were asked of a later one."""
 
-from collections.abc import Sequence
-from datetime import date
+import re
+from collections.abc import Iterable, Sequence
 from fnmatch import fnmatchcase
 
 from kestrel.core.batch_order import date_of, oldest_first
@@ -20,47 +20,56 @@ def matching(batches: Sequence[str], patterns: Sequence[str]) -> list[str]:
 def stand_ins(later: Rankable, patterns: Sequence[str], earlier: Rankable) -> list[str]:
     """The batches of `earlier` that match, and its newest in place of those that it lacks.
 
-    A day stands in for a day, however many slices each has. Raises `InputError` if the names do not show what to compare.
+    A *period* stands in for a period, however many slices each has. That is a day if whole days were asked for, and
+    otherwise a name up to its first dot. Raises `InputError` if the names do not show what to compare.
     """
     known = oldest_first(earlier.report.get("batches", []))
-    own, asked = matching(known, patterns), matching(later.report["batches"], patterns)
-    own_names, own_days, named = set(own), set(map(date_of, own)), set(patterns)
-    # A pattern that matches a part of a day in the earlier result means only that part there.
-    lacking = [
-        name for name in asked if (name not in own_names if name in named else date_of(name) not in own_days)
-    ]
-    others = [name for name in reversed(known) if name not in own_names]
-    new_days = sorted(
-        {day for name in lacking if (day := date_of(name))} - set(map(date_of, known)), reverse=True
-    )
-    old_days = sorted({day for name in others if (day := date_of(name))} - own_days, reverse=True)
+    own, asked = matching(known, patterns), matching(oldest_first(later.report["batches"]), patterns)
+    is_dated = all(map(date_of, asked))
+    is_by_day = is_dated and all(len(_stem(each)) <= _DATE_LENGTH for each in patterns)
 
-    chosen, one_by_one = [], [name for name in lacking if not old_days or date_of(name) not in new_days]
-    for day, old_day in zip(new_days, old_days, strict=False):
-        wanted, candidates = _of_day(lacking, day), _of_day(others, old_day)
-        if str(day) in named and len(_of_day(later.report["batches"], day)) == 1:
-            chosen += candidates
-        elif named.issuperset(wanted) and wanted[0][_DATE_LENGTH:].startswith("T"):
-            one_by_one += wanted  # These are times of day, and not slices.
-        elif same_slices := matching(candidates, _moved(patterns, day, old_day)):
+    def period_of(name: str) -> str:
+        return name[:_DATE_LENGTH] if is_by_day else _stem(name)
+
+    def by_period(names: Iterable[str]) -> dict[str, list[str]]:
+        periods: dict[str, list[str]] = {}
+        for name in names:
+            periods.setdefault(period_of(name), []).append(name)
+        return periods
+
+    own_names, named = set(own), set(patterns)
+    own_periods, known_periods, given, whole = map(by_period, (own, known, patterns, later.report["batches"]))
+    # A pattern that matches a part of a period in the earlier result means only that part there.
+    lacking = by_period(
+        name
+        for name in asked
+        if (name not in own_names if name in named else period_of(name) not in own_periods)
+    )
+    others = [name for name in reversed(known) if name not in own_names]
+    others = [name for name in others if is_dated and date_of(name)] or others
+    spare = [pair for pair in by_period(others).items() if pair[0] not in own_periods]
+
+    chosen, singles = [], 0
+    for period, wanted in reversed(lacking.items()):
+        if not is_by_day and period not in given:
+            raise _unclear(earlier, wanted[0])
+        if period in known_periods or not spare:
+            singles += len(named.intersection(wanted))
+            continue
+        old_period, candidates = spare.pop(0)
+        moved = [old_period + each[len(period) :] for each in given.get(period, ())]
+        if same_slices := matching(candidates, moved):
             chosen += same_slices
-        elif wanted == _of_day(later.report["batches"], day):
+        elif len(wanted) == len(whole[period]):
             chosen += candidates
         else:
             raise _unclear(earlier, wanted[0])
-    if unnamed := [name for name in one_by_one if name not in named]:
-        raise _unclear(earlier, unnamed[0])
     taken = set(chosen)
-    return own + chosen + [name for name in others if name not in taken][: len(one_by_one)]
+    return own + chosen + [name for name in others if name not in taken][:singles]
 
 
-def _of_day(batches: Sequence[str], day: date) -> list[str]:
-    return [name for name in batches if date_of(name) == day]
-
-
-def _moved(patterns: Sequence[str], day: date, old_day: date) -> list[str]:
-    """The patterns that begin with `day`, as they would be written for `old_day`."""
-    return [f"{old_day}{each[_DATE_LENGTH:]}" for each in _of_day(patterns, day)]
+def _stem(name: str) -> str:
+    return re.split(r"[.*]", name, maxsplit=1)[0]
 
 
 def _unclear(earlier: Rankable, batch: str) -> InputError:

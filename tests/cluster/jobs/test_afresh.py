@@ -132,6 +132,8 @@ def test_a_job_of_some_days_outlasts_later_days_and_the_expiry_of_its_oldest(rig
 
     first = run("2026-03-02")
     assert first.report["batches"] == ["2026-03-02", "2026-03-03", "reference"]
+    with pytest.raises(errors.ConflictError, match="other days"):
+        rig.client.run("days", "days", since="2026-03-04")
     rig.client.expire("days", batches_before="2026-03-03")
     assert run("2026-03-03").record == first.record
     rig.client.drop("days", "2026-03-03")

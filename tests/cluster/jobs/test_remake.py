@@ -11,7 +11,11 @@ from kestrel.cluster.catalog import keys, manifest, records
 def lose_a_file(rig, job: str) -> str:
     """Removes every copy of one file of the result, and returns its folder."""
     folder = records.find(rig.etcd, job).folder
-    name = min(name for name in rig.listed(folder) if "-rows-" in name)
+    return lose_every_copy(rig, folder, "-rows-")
+
+
+def lose_every_copy(rig, folder: str, kind: str) -> str:
+    name = min(name for name in rig.listed(folder) if kind in name)
 
     def is_gone() -> bool:
         for node in rig.config.nodes:
@@ -155,3 +159,11 @@ def test_run_vouches_only_for_a_result_that_the_nodes_read_back(start_rig):
         rig.kill(node)
     with pytest.raises(errors.UnavailableError, match="cannot be read from"):
         rig.client.run("unread", "unread", k=3, regions=3, scores=True)
+
+
+def test_run_does_not_vouch_for_a_result_whose_kept_columns_are_lost(rig):
+    committed(rig, "bare")
+    (batch,) = rig.client.batches("bare")
+    lose_every_copy(rig, batch.folder, "/kept-")
+    with pytest.raises(errors.DataLostError, match="kept columns"):
+        rig.client.run("bare", "bare", k=3, regions=3, scores=True)

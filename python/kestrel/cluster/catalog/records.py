@@ -67,6 +67,8 @@ class Job:
     priority: str = "normal"
     #: The coordinator has put it back in the queue, so it comes before the others of its priority.
     keeps_place: bool = False
+    #: The first and the last day whose batches it was given, if they were named.
+    days: list[str] | None = None
     #: For a replacement, the folder of the result that it is to replace, and whether it has other batches than that.
     #: See `jobs/replacement.py`.
     replaces: str | None = None

@@ -80,7 +80,8 @@ def submit(
             # No request is sent twice: the first may have landed, and its folder have died since.
             folder, revision = catalog.new_folder("job"), old.revision if old else 0
             job = Job(job_id, dataset, asdict(options), folder, submitted=time.time(), revision=revision)
-            job = replace(job, priority=priority or (old or job).priority)
+            days = old.days if old and pin else window.days
+            job = replace(job, priority=priority or (old or job).priority, days=days)
             writes = queue_writes(etcd, job, after=old)
         offered.add(job.run)
         conditions.append(job.is_unchanged)

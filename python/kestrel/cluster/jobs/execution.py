@@ -301,6 +301,7 @@ class Execution:
             submitted=job.submitted,
             replaces=job.replaces,
             is_afresh=job.is_afresh,
+            days=job.days,
             priority=job.priority,
             keeps_place=True,
         )

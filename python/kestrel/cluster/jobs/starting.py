@@ -8,6 +8,7 @@ import contextlib
 import time
 from collections.abc import Iterable
 from dataclasses import asdict, dataclass, replace
+from typing import Any
 
 from kestrel._native import StoreClient
 from kestrel.cluster import membership
@@ -17,10 +18,12 @@ from kestrel.cluster.copy_check import ONE_COPY, Finding, Verdict, check_folder
 from kestrel.cluster.errors import Garbled, Unknown
 from kestrel.cluster.etcd import Clause, Etcd, Get
 from kestrel.cluster.jobs import client, replacement, resumption
+from kestrel.cluster.jobs.kept_check import require_kept_columns
 from kestrel.cluster.jobs.window import EVERY_DAY, Window
 from kestrel.cluster.restore import completeness
 from kestrel.core.options import JobOptions, has_first_scores
 from kestrel.errors import (
+    ConflictError,
     DataLostError,
     InputError,
     JobFailedError,
@@ -79,6 +82,7 @@ class _Attempt:
 
     def step(self) -> Job | None:
         job, request = self._job, self._request
+        self._check_same_days()
         try:
             if job and job.state == records.COMMITTED:
                 return self._see_to_result(job)
@@ -99,6 +103,14 @@ class _Attempt:
             priority=request.priority,
             window=request.window,
         )
+
+    def _check_same_days(self) -> None:
+        request, again = self._request, self._again
+        job = again if again and again.is_active else self._job
+        if job and not request.afresh and request.window.days not in (None, job.days):
+            raise ConflictError(
+                f"job {job.id} exists with other days: choose another id, or `kestrel delete {job.id}` first"
+            )
 
     def _see_to_result(self, job: Job) -> Job | None:
         etcd, request, again = self._etcd, self._request, self._again
@@ -123,9 +135,11 @@ class _Attempt:
         again = self._again
         completeness.check_job_id(self._etcd, job.id)
         finding = check_folder(self._store, self._etcd, job.folder, ONE_COPY)
-        if finding.verdict is Verdict.YES:
+        report = catalog.committed(self._etcd, job.id)[1]
+        folders = None if finding.verdict is Verdict.YES else self._batches_to_remake(job, report, finding)
+        require_kept_columns(self._store, self._etcd, report)
+        if folders is None:
             return job
-        folders = self._batches_to_remake(job, finding)
         if again and (again.is_afresh or not (again.is_active or resumption.is_possible(self._etcd, again))):
             return self._give_up(again)
         return self._go_on_with(again) if again else self._queue(job, remakes_from=folders)
@@ -155,9 +169,8 @@ class _Attempt:
         own = catalog.snapshot(self._etcd, job.dataset, job.id).batches
         return self._in_window((batch.name, batch.folder) for batch in own) == live
 
-    def _batches_to_remake(self, job: Job, finding: Finding) -> list[str]:
+    def _batches_to_remake(self, job: Job, report: dict[str, Any], finding: Finding) -> list[str]:
         """The folders of a result's batches. If it cannot be made from them, this says what has become of it."""
-        report = catalog.committed(self._etcd, job.id)[1]
         folders: list[str] = report.get("batch_folders", [])
         if has_first_scores(report):
             obstacle = "its scores are of an earlier release's definition"
@@ -195,6 +208,7 @@ class _Attempt:
             priority=request.priority or job.priority,
             replaces=job.folder,
             is_afresh=not remakes_from,
+            days=job.days if remakes_from else request.window.days,
         )
         conditions, pin = client.pinning(self._etcd, again, remakes_from or request.window, self._tries)
         return self._write([*client.queue_writes(self._etcd, again, after=None), *pin], conditions)

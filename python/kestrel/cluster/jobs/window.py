@@ -31,6 +31,11 @@ class Window(NamedTuple):
             raise InputError(f"since is {since} and until is {until}: the first day cannot follow the last")
         return window
 
+    @property
+    def days(self) -> list[str] | None:
+        """The window as a job's record holds it."""
+        return None if self == EVERY_DAY else [str(self.since), str(self.until)]
+
     def includes(self, batch: str) -> bool:
         """Whether the batch of this name lies in it."""
         return self.since <= (date_of(batch) or self.since) <= self.until
