@@ -11,6 +11,10 @@ one of those files, if one of its files is a whole batch, or if it begins with a
 
 **What did not work.** Comparing single rows was weighed, and is unsound: two transactions may have one vector, as a bot's do.
 
+A check of the first fix found two faults. It refused a whole feed because a file of one row, a standing order, had the vector of the day
+before. So the mark of up to 1,000 rows covers their kept values too. And it missed rows that were added at the top, and a late file amid
+those of an earlier release's batch. So the end of the input is tried as well, and for such a batch, sets of the input's files.
+
 **Test.** `test_rows_without_ids_are_not_added_again_with_more_or_fewer_files_or_rows` in `tests/cluster/catalog/test_admission.py`.
 
 **Cost.** Up to 350 bytes in such a record. Rows that are cut into other files and mixed with new ones are still not known again.

@@ -7,6 +7,7 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
+from kestrel.cluster.catalog import keys
 from kestrel.cluster.catalog.admission import Vacancy
 from kestrel.errors import ConflictError, InputError
 
@@ -59,10 +60,38 @@ def test_rows_without_ids_are_not_added_again_with_more_or_fewer_files_or_rows(r
     tables = [rig.points(100 + number, number).drop_columns("id") for number in range(4)]
     a, b, c, d = (written(table, tmp_path / f"{number}.parquet") for number, table in enumerate(tables))
     rig.client.ingest("parts", [a, c])
-    for again in ([a, b, c], [c], [b, c], pa.concat_tables([tables[0], tables[2], tables[3]])):
+    grown = [pa.concat_tables(tables[at] for at in order) for order in ((0, 2, 3), (3, 0, 2))]
+    for again in ([a, b, c], [c], [b, c], *grown):
         with pytest.raises(ConflictError, match="in part"):
             rig.client.ingest("parts", again)
+    (record,) = rig.etcd.list(keys.batch("parts"))
+    rig.etcd.put(
+        record.key, record.value | {"parts": [], "first_row": "", "last_row": ""}
+    )  # As 91b70f1 had it.
+    with pytest.raises(ConflictError, match="in part"):
+        rig.client.ingest("parts", [a, b, c, d])
     assert rig.client.ingest("parts", [b, d]).points == 204
+
+
+def test_a_small_file_may_have_an_earlier_ones_vectors_if_its_kept_values_differ(rig, tmp_path):
+    def part(rows: int, seed: int, time: int):
+        table = rig.points(rows, seed).drop_columns("id").append_column("time", [[time] * rows])
+        return written(table, tmp_path / f"{seed}-{time}.parquet")
+
+    for day in (1, 2):
+        rig.client.ingest("standing", [part(50, day, day), part(1, 0, day)], keep="time")
+    with pytest.raises(ConflictError, match="in part"):
+        rig.client.ingest("standing", [part(50, 3, 3), part(1, 0, 2)], keep="time")
+
+
+@pytest.mark.xfail(
+    strict=True, reason="no digest shows rows without ids that lie in the middle of a new file"
+)
+def test_rows_without_ids_are_not_added_again_amid_new_ones(rig):
+    tables = [rig.points(100, number).drop_columns("id") for number in range(3)]
+    rig.client.ingest("amid", tables[1])
+    with pytest.raises(ConflictError):
+        rig.client.ingest("amid", pa.concat_tables(tables))
 
 
 def test_of_two_slices_whose_types_no_one_type_holds_the_later_is_refused(rig, tmp_path):

@@ -124,15 +124,32 @@ def test_the_copy_of_a_batch_is_what_was_sent(story):
     assert story.client.ingest("saved", copy, keep="card").id_type == "int32"
 
 
+def steps_for_early_orphans(rig, dataset: str, seconds: dict[str, int]) -> list[tuple[str, bool]]:
+    """Reports orphans as 91b70f1 labelled them. Returns their names in order, and whether each is left."""
+    for name, second in seconds.items():
+        batch = Batch(
+            name, f"batch-{dataset}-{name}", 1, 1, 1, 1, name, f"2026-03-01T00:00:{second:02}+00:00"
+        )
+        records = {keys.batch(dataset, name): batch.encode()}
+        rig.etcd.put(keys.label(batch.folder), {"manifest": Manifest(name, []).encode(), "records": records})
+        rig.etcd.put(keys.orphan(batch.folder, "node0"), {"bytes": 1, "sealed": True})
+    return [
+        (folder[-1], bool(doubt)) for folder, doubt in adoption_order.steps(rig.etcd) if dataset in folder
+    ]
+
+
 def test_the_orphans_of_an_earlier_release_go_by_their_times_unless_those_tie(story):
-    times = {"c": "01", "a": "02", "b": "03", "d": "03"}
-    for name, second in times.items():
-        batch = Batch(name, f"batch-early-{name}", 1, 1, 1, 1, name, f"2026-03-01T00:00:{second}+00:00")
-        label = {
-            "manifest": Manifest(name, []).encode(),
-            "records": {keys.batch("early", name): batch.encode()},
-        }
-        story.rig.etcd.put(keys.label(batch.folder), label)
-        story.rig.etcd.put(keys.orphan(batch.folder, "node0"), {"bytes": 1, "sealed": True})
-    steps = [step for step in adoption_order.steps(story.rig.etcd) if step[0].startswith("batch-early-")]
-    assert [(folder[-1], bool(doubt)) for folder, doubt in steps] == [(name, name in "bd") for name in times]
+    steps = steps_for_early_orphans(story.rig, "early", {"c": 1, "a": 2, "b": 3, "d": 3})
+    assert steps == [("c", False), ("a", False), ("b", True), ("d", True)]
+
+
+@pytest.mark.xfail(strict=True, reason="the labels of 91b70f1 have nothing but their clients' clocks")
+def test_the_orphans_of_an_earlier_release_keep_their_order_though_a_clock_was_slow(story):
+    assert steps_for_early_orphans(story.rig, "skewed", {"a": 30, "b": 1}) != [("b", False), ("a", False)]
+
+
+@pytest.mark.xfail(strict=True, reason="only a holder that sees a deletion remembers it")
+def test_a_result_is_not_adopted_unasked_if_no_holder_remembers_its_deletion(story):
+    story.rig.etcd.delete(keys.removed("job-"), prefix=True)
+    story.rig.kestrel("orphans", "adopt", "--all", check=False)
+    assert "deleted" not in [job["id"] for job in story.client.jobs()]

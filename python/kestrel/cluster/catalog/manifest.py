@@ -118,8 +118,9 @@ class Batch(_Record):
     ordinal: tuple[int, ...] = ()
     #: True if it is known not to be a table whose rows Kestrel numbered.
     has_own_ids: bool = False
-    #: If it `lacks_ids`: the `row_mark` of its first vector, and of the vectors in each of its largest input files.
+    #: If it `lacks_ids`: the `row_mark` of its first and last rows, and of each of its largest input files.
     first_row: str = ""
+    last_row: str = ""
     parts: tuple[str, ...] = ()
 
     @property

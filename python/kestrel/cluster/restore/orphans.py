@@ -160,8 +160,9 @@ def _adopt_batch(
 
 def _candidate(batch: Batch) -> admission.Candidate:
     def overlap(other: Batch) -> str | None:
-        # One may be the other with rows appended. An ingest would have seen that, had a restore not come between.
-        may_repeat = other.generation > batch.generation and other.first_row == batch.first_row != ""
+        # One may be the other with rows added. An ingest would have seen that, had a restore not come between.
+        shares_an_end = other.first_row == batch.first_row != "" or other.last_row == batch.last_row != ""
+        may_repeat = other.generation > batch.generation and shares_an_end
         return admission.IN_PART if may_repeat else None
 
     return admission.Candidate(batch, by_position=True, checks_ids=any(batch.ordinal[:2]), overlap=overlap)

@@ -210,6 +210,7 @@ def _validated(
         digest=digest,
         keyed_digest=rows.keyed_digest,
         first_row=rows.first_row,
+        last_row=rows.last_row,
         parts=rows.parts,
         feed_stamp=feed_stamp,
     )

@@ -1,7 +1,11 @@
 """Finds an input's rows in a batch that has them under other numbers. Only digests are compared."""
 
+import contextlib
+import hashlib
 import itertools
-from functools import cached_property
+from functools import cached_property, lru_cache
+from pathlib import Path
+from typing import TYPE_CHECKING
 
 from kestrel.cluster.catalog.admission import IN_PART
 from kestrel.cluster.catalog.manifest import Batch, row_mark
@@ -10,11 +14,36 @@ from kestrel.core.result_format import ENGINE_ID_TYPE
 from kestrel.io import kept_files
 from kestrel.io.source import Source
 
+if TYPE_CHECKING:
+    import numpy as np
+
 #: A batch's record has the marks of so many of its files, the largest. Every ingest reads all records.
 _PARTS_MAX = 16
 #: An earlier release recorded no first row, so each size among its batches costs a read. So many are tried.
 _BLIND_SIZES_MAX = 256
+#: Nor did it record the files, so this many sets of the input's files are tried.
+_SUBSETS_MAX = 1 << 17
+#: More vectors than this are taken not to recur, all together, unless they are the same rows.
+_FEW_ROWS = 1000
 _THREADS = 4
+
+
+def _row_hashes(kept_file: Path) -> "np.ndarray":
+    """A hash of each row's kept values, which a wider type of number does not change. Nested ones are left out."""
+    import numpy as np
+    import pyarrow as pa
+    import pyarrow.parquet as pq
+
+    from kestrel.io import keys
+
+    table = pq.ParquetFile(kept_file).read()
+    hashes = np.zeros(len(table), np.uint64)
+    for column in table.drop_columns("id").columns:
+        with contextlib.suppress(pa.ArrowException):
+            is_fraction = pa.types.is_floating(column.type) or pa.types.is_decimal(column.type)
+            values = column.cast(pa.float64()) if is_fraction else column
+            hashes += keys.hashes(values.cast(pa.string(), safe=False).combine_chunks())
+    return hashes
 
 
 class Rows:
@@ -23,6 +52,7 @@ class Rows:
     def __init__(self, source: Source, kept: kept_files.KeptFiles) -> None:
         self._source, self._points, self._kept = source, source.points, kept
         self._lacks_ids = source.is_numbered and not kept.key
+        self._row_hashes = lru_cache(2)(_row_hashes)
         self._blind_sizes: set[int] = set()
         self._under_key: dict[str, str] = {}
         self._of_range: dict[tuple[int, int], int] = {}
@@ -35,18 +65,26 @@ class Rows:
     @property
     def parts(self) -> tuple[str, ...]:
         """See `Batch`."""
-        return tuple(self._file_marks)[:_PARTS_MAX] if self._lacks_ids and len(self._files) > 1 else ()
+        if not self._lacks_ids:
+            return ()
+        marks = dict.fromkeys([self._mark(0, self._points.rows), *self._file_marks])
+        return tuple(mark for mark in marks if mark != row_mark(self.keyed_digest))[:_PARTS_MAX]
 
     @cached_property
     def first_row(self) -> str:
         """See `Batch`."""
-        return row_mark(self._digest_of([(0, 1)])) if self._lacks_ids else ""
+        return self._mark(0, 1) if self._lacks_ids else ""
+
+    @cached_property
+    def last_row(self) -> str:
+        """See `Batch`."""
+        return self._mark(self._points.rows - 1, self._points.rows) if self._lacks_ids else ""
 
     def overlap(self, batch: Batch) -> str | None:
         """Does `Candidate.overlap`."""
         if self._lacks_ids and batch.lacks_ids:
             shares_a_file = not self._file_marks.keys().isdisjoint(batch.row_marks)
-            return IN_PART if shares_a_file or self._begins_with(batch) else None
+            return IN_PART if shares_a_file or self._has_grown_from(batch) else None
         if batch.points != self._points.rows:
             return None
         if self.keyed_digest:
@@ -57,14 +95,43 @@ class Rows:
             return "without their ids" if is_same else None
         return None
 
-    def _begins_with(self, batch: Batch) -> bool:
-        """Whether the input is the batch with rows appended."""
-        if batch.points >= self._points.rows:
+    def _has_grown_from(self, batch: Batch) -> bool:
+        """Whether the input is the batch with rows added at either end, or an earlier release's with files added."""
+        if batch.points >= (rows := self._points.rows):
             return False
-        if not batch.first_row and len(self._blind_sizes) < _BLIND_SIZES_MAX:
+        head, tail = (0, batch.points), (rows - batch.points, rows)
+        if batch.first_row:
+            ends = (head, batch.first_row == self.first_row), (tail, batch.last_row == self.last_row)
+            return any(may_match and self._mark(*end) in batch.row_marks for end, may_match in ends)
+        if len(self._blind_sizes) < _BLIND_SIZES_MAX:
             self._blind_sizes.add(batch.points)
-        may_begin = batch.first_row == self.first_row or batch.points in self._blind_sizes
-        return may_begin and self._digest_of([(0, batch.points)]) == batch.keyed_digest
+        return int(batch.keyed_digest, 16) in self._of_fewer_files or (
+            batch.points in self._blind_sizes
+            and any(self._digest_of([end]) == batch.keyed_digest for end in (head, tail))
+        )
+
+    @cached_property
+    def _of_fewer_files(self) -> set[int]:
+        """The digests that the input would have without one of its files, without two, and so on."""
+        digests = [int(self._digest_of([rows]), 16) for rows in self._files]
+        late = (some for count in range(1, len(digests)) for some in itertools.combinations(digests, count))
+        whole = sum(digests)
+        return {(whole - sum(some)) % 2**128 for some in itertools.islice(late, _SUBSETS_MAX)}
+
+    def _mark(self, start: int, stop: int) -> str:
+        """Stands for these rows. A few vectors may recur by themselves, so their kept values count too."""
+        digest = self._digest_of(self._files if stop - start == self._points.rows else [(start, stop)])
+        if self._kept.files and stop - start <= _FEW_ROWS:
+            digest = hashlib.sha256(f"{digest} {self._kept_hash(start, stop)}".encode()).hexdigest()
+        return row_mark(digest)
+
+    def _kept_hash(self, start: int, stop: int) -> int:
+        total, first = 0, 0
+        for path, rows in self._kept.files:
+            if start < first + rows and first < stop:
+                total += int(self._row_hashes(path)[max(0, start - first) : stop - first].sum())
+            first += rows
+        return total % 2**64
 
     def _has_rows_of(self, batch: Batch, key: str) -> bool:
         return bool(batch.keyed_digest) and batch.keyed_digest == self._digest_under(key)
@@ -85,7 +152,8 @@ class Rows:
 
     @cached_property
     def _file_marks(self) -> dict[str, None]:
-        return dict.fromkeys(row_mark(self._digest_of([rows])) for rows in self._files)
+        marks = {rows: self._mark(*rows) for rows in sorted(self._files)}  # Each kept file is then read once.
+        return dict.fromkeys(marks[rows] for rows in self._files)
 
     def _digest_under(self, key: str) -> str:
         """The `keyed_digest` that the rows would have with that key, or with none."""
