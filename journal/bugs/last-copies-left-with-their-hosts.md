@@ -12,6 +12,8 @@ and listed its own files. Any error ended the hand-over, and so did the absence 
 Files that no such node is listed for go first. The hand-over outlasts errors and a lost lease. A list refuses a new holder that has notice or is drained.
 Two leads from reading had the same cause: a spare copy was removed, and a drain ended, on the strength of holders that had notice. Both now make the same comparison.
 
+The first fix dropped the ping altogether. An independent check then showed a host spend its notice on reading safe files, while a silent partner still had its lease. A ping now sets the order.
+
 **Test.** `tests/cluster/repair/test_last_copies.py`.
 
 **Cost.** Stopping a host makes others read its files once, and can take all of `notice_seconds` if it holds much or etcd is down. When most hosts are stopped in turn,

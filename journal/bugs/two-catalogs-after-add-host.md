@@ -11,6 +11,8 @@ And a client whose file still had three hosts asked nobody, so the old catalog a
 So each control host notes the hosts that it counts by, and then tells the catalog how many. A restored catalog counts only those hosts. A catalog goes on only if it may at every size
 from the smallest that a suspect has told it. Asking that of every size that the cluster ever had would be simpler, but a large cluster would then stay as fragile as one of five.
 
+A backup has the sizes of its own day, which at first left a grown cluster in doubt after its restore. The other control hosts now note who was up to date, and tell the restored catalog.
+
 Hosts that were *off* during both `add-host` and a restore begin nothing by themselves if their file has four hosts or more: a restarted host brings itself to a restored catalog as written off.
 
 A restore from a file of three does not know of added control hosts, to which etcd's members may have moved. Once a node remembers them, the restored catalog takes them for suspects.

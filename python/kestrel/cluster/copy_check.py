@@ -68,6 +68,14 @@ class CopyCheck:
         """Has the nodes that failed asked again."""
         self._silent, self._refusing, self.errors = set(), set(), {}
 
+    def note_silence(self, nodes: Iterable[str]) -> None:
+        """These nodes are not asked, since they have just failed to answer something else."""
+        self._silent.update(nodes)
+
+    def is_silent(self, node: str) -> bool:
+        """Whether the node has failed to answer."""
+        return node in self._silent
+
     def may_take(self, target: Member) -> bool:
         """Whether it is worth offering the node a copy."""
         return target.name not in self._silent and target.name not in self._refusing

@@ -11,7 +11,7 @@ import hashlib
 import json
 import time
 from collections import defaultdict
-from collections.abc import Mapping
+from collections.abc import Collection, Mapping
 from dataclasses import asdict, dataclass, field, replace
 from functools import cached_property, lru_cache
 from pathlib import Path
@@ -58,6 +58,8 @@ class Topology:
     version: int = 0
     #: The digests of the proposals that it has taken. A file that has one of them has no news.
     taken: tuple[str, ...] = ()
+    #: The hosts that last started with a file that names no racks, although the record does.
+    rackless: frozenset[str] = frozenset()
 
     @staticmethod
     def of(entry: Entry | None) -> Topology:
@@ -74,7 +76,7 @@ class Topology:
         hosts = [asdict(host) | {"dir": str(host.dir)} for host in self.hosts.values()]
         nodes = [asdict(node) | {"dir": str(node.dir)} for node in self.nodes.values()]
         rest = {"copies": self.copies, "version": self.version, "taken": self.taken}
-        return {"packed": pack({"hosts": hosts, "nodes": nodes, **rest})}
+        return {"packed": pack({"hosts": hosts, "nodes": nodes, "rackless": sorted(self.rackless), **rest})}
 
     @cached_property
     def racks(self) -> dict[str, str]:
@@ -86,16 +88,21 @@ class Topology:
         """How many racks are named."""
         return len({*self.racks.values()} - {""})
 
-    def with_file(self, config: Config, host: str, earlier: Proposal | None) -> Topology:
+    def with_file(
+        self, config: Config, host: str, earlier: Proposal | None, running: Collection[str]
+    ) -> Topology:
         """Takes in the file of `host`. `earlier` is what that host's file said when it last joined, if it knows.
 
-        A file overrules the record only where it has been edited since, or if its racks have never been seen.
-        So a host that restarts with an old file changes nothing.
+        The racks are given up once all the hosts that are `running` have started with a file that names none.
         """
         now = Proposal.of(config)
         is_news = now.digest not in self.taken
-        is_edited = earlier and any(earlier.racks.get(name, rack) != rack for name, rack in now.racks.items())
-        takes_racks = is_edited or (is_news and any(now.racks.values()))
+        if any(now.racks.values()):
+            racks, rackless = self._racks_with(now, host, earlier, is_news), self.rackless - {host}
+        elif self.rack_count and not self.rackless | {host} >= {*running}:
+            racks, rackless = self.racks, self.rackless | {host}
+        else:
+            racks, rackless = dict.fromkeys(self.racks, ""), frozenset()
         if earlier is None:
             copies = max(self.copies, now.copies)
         else:
@@ -104,10 +111,25 @@ class Topology:
         # Only the host itself says where it is now.
         hosts = {**_appended(self.hosts, config.hosts), host: config.hosts[host]}
         nodes = {**_appended(self.nodes, config.nodes), **{node.name: node for node in config.nodes_on(host)}}
-        racks = _overruled(self.racks, now.racks) if takes_racks else self.racks
         is_same = copies == self.copies and self.racks.items() <= racks.items()
         version = self.version if is_same else max(self.version + 1, int(time.time()))
-        return Topology(_in_racks(hosts, racks), nodes, copies, version, taken)
+        return Topology(_in_racks(hosts, racks), nodes, copies, version, taken, rackless)
+
+    def _racks_with(
+        self, now: Proposal, host: str, earlier: Proposal | None, is_news: bool
+    ) -> dict[str, str]:
+        """Nothing shows how old a file is. So it moves another host only by a fresh edit of what the record says."""
+        racks, before = self.racks, earlier.racks if earlier else {}
+        edits = {
+            name: rack
+            for name, rack in now.racks.items()
+            if name in racks and before.get(name) == racks[name]
+        }
+        if is_news or _is_renaming(racks, edits):
+            racks = _overruled(racks, edits)
+        placed = [name for name in now.racks if not racks.get(name)]
+        placed += [host] if before.get(host) != now.racks[host] else []
+        return racks | {name: _in_recorded_names(name, now.racks, racks) for name in placed}
 
     def merged(self, other: Topology) -> Topology:
         """With all that `other` has and this one lacks, as it does after a restore. The later version has the last word."""
@@ -115,7 +137,7 @@ class Topology:
         hosts, racks = _appended(self.hosts, other.hosts), _overruled(older.racks, newer.racks)
         taken = tuple(dict.fromkeys(self.taken + other.taken)) if newer is other else self.taken
         nodes = _appended(self.nodes, other.nodes)
-        return Topology(_in_racks(hosts, racks), nodes, newer.copies, newer.version, taken)
+        return Topology(_in_racks(hosts, racks), nodes, newer.copies, newer.version, taken, newer.rackless)
 
     def complete(self, config: Config) -> Config:
         """`config`, followed by the hosts and nodes that its file lacks."""
@@ -164,6 +186,21 @@ def _overruled(old: Mapping[str, str], new: Mapping[str, str]) -> dict[str, str]
     return {host: renamed(rack) for host, rack in old.items()} | dict(new)
 
 
+def _is_renaming(recorded: Mapping[str, str], proposed: Mapping[str, str]) -> bool:
+    """Whether both put the same hosts together, of those whose racks both know."""
+    pairs = {(recorded[host], rack) for host, rack in proposed.items() if recorded.get(host)}
+    return len(pairs) == len({old for old, _ in pairs}) == len({new for _, new in pairs})
+
+
+def _in_recorded_names(host: str, proposed: Mapping[str, str], recorded: Mapping[str, str]) -> str:
+    """The record's name for the rack in which a file puts `host`. Empty if that cannot be told."""
+    others = {name: rack for name, rack in proposed.items() if name != host}
+    names = {recorded.get(name, "") for name, rack in others.items() if rack == proposed[host]} - {""}
+    if not names or (proposed[host] in recorded.values() and not _is_renaming(recorded, others)):
+        return proposed[host]
+    return min(names) if len(names) == 1 else ""
+
+
 @lru_cache(maxsize=4)
 def _decode(packed: str) -> Topology:
     def fields(kind: type, row: dict[str, Any]) -> dict[str, Any]:
@@ -172,4 +209,5 @@ def _decode(packed: str) -> Topology:
     value = unpack(packed)
     hosts = {row["name"]: Host(**fields(Host, row)) for row in value["hosts"]}
     nodes = {row["name"]: Node(**fields(Node, row)) for row in value["nodes"]}
-    return Topology(hosts, nodes, value["copies"], value["version"], tuple(value["taken"]))
+    taken, rackless = tuple(value["taken"]), frozenset(value["rackless"])
+    return Topology(hosts, nodes, value["copies"], value["version"], taken, rackless)

@@ -1,5 +1,6 @@
 """Which cluster file the record of hosts, racks and copies follows, while the hosts' files differ."""
 
+from itertools import permutations
 from pathlib import Path
 
 from kestrel.cluster.config import Config, Host, Node, Settings
@@ -15,8 +16,10 @@ def file(racks: str, copies: int = 2) -> Config:
     return Config(Path("/"), Settings("id", copies=copies), {host.name: host for host in hosts}, nodes)
 
 
-def after(recorded: Topology, now: Config, earlier: Config | None = None) -> Topology:
-    return Topology.decode(recorded.with_file(now, "h0", earlier and Proposal.of(earlier)).encode())
+def after(recorded: Topology, now: Config, earlier: Config | None = None, host: str = "h0") -> Topology:
+    """The first three hosts are running."""
+    changed = recorded.with_file(now, host, earlier and Proposal.of(earlier), ["h0", "h1", "h2"])
+    return Topology.decode(changed.encode())
 
 
 def racks(recorded: Topology) -> str:
@@ -34,7 +37,9 @@ def test_the_first_host_to_restart_decides_for_all_and_an_old_file_undoes_nothin
 def test_an_edit_can_take_the_racks_and_the_third_copy_away_again():
     plain, strict = file("---"), file("abc", 3)
     recorded = after(after(after(Topology(), plain), strict, plain), file("abcd", 3))
-    recorded = after(recorded, plain, strict)
+    for host in ("h0", "h1", "h2"):
+        assert racks(recorded) == "abcd", "not every running host has given them up"
+        recorded = after(recorded, plain, strict, host)
     assert (racks(recorded), recorded.copies) == ("----", 2)
 
 
@@ -54,3 +59,13 @@ def test_a_restored_record_catches_up_with_a_nodes_copy_and_an_old_disk_sets_not
     latest = after(saved, file("xxbc", 3), file("aab"))
     assert saved.merged(latest) == latest.merged(saved) == Topology().merged(latest) == latest
     assert latest.merged(Topology()) == latest
+
+
+def test_no_old_file_of_another_host_undoes_a_move():
+    old, moved = file("abcab"), file("abcbb")
+    for first, second in permutations([(old, None, "h4"), (moved, None, "h3")]):
+        assert racks(after(after(Topology(), *first), *second)) == "abcbb", "as in an upgrade"
+    recorded = after(after(Topology(), old), moved, old)
+    assert racks(after(recorded, file("abcabc"), None, "h5")) == "abcbbc", "it was issued before the move"
+    assert racks(after(recorded, old, moved, "h2")) == "abcbb", "it was rolled back"
+    assert racks(after(recorded, file("xbcxb"), old, "h4")) == "xbcbb", "it was edited for another reason"

@@ -5,7 +5,9 @@ from dataclasses import replace
 
 import pytest
 from kestrel.cluster.config import HOST_PORTS, NODE_PORTS
+from kestrel.cluster.etcd import connect
 from kestrel.cluster.host.layout import reserve_ports
+from kestrel.cluster.restore.write_offs import COUNTS_BY, NoteFile
 
 from tests.cluster.etcd.test_etcd_members import crash, start_hosts
 from tests.cluster.restore.test_replaced_catalog import (
@@ -111,3 +113,15 @@ def test_a_fourth_host_wakes_no_doubt_about_hosts_that_an_earlier_restore_left_o
     until(lambda: not old.kestrel("etcd", "add", OLD[1], check=False).returncode)
     wait_for_nodes_on(old, OLD)
     ingest(with_added_hosts(old, 3), "grown", 0)
+
+
+def test_a_backup_from_before_the_cluster_grew_needs_no_more_hosts_than_a_later_one(clusters):
+    old, new = clusters
+    wait_until_none_is_written_off(old)
+    files = [NoteFile(old.config, host) for host in ("host2", *NEW)]
+    until(lambda: {(len(note.hosts), len(note.up_to_date)) for note in map(NoteFile.read, files)} == {(6, 5)})
+    take_away(old, *OLD[:2])
+    new.kestrel("restore", old.dir / "before", "--name", "host2", "--without", *OLD[:2])
+    wait_for_nodes_on(new, ["host2", *NEW, "host5"])
+    new.wait_for(lambda status: not status["may_be_replaced"])
+    assert [connect(new.config).get(COUNTS_BY + host).value for host in OLD[:2]] == [6, 6]

@@ -7,7 +7,8 @@ notice in turn, and then does the same: it lists its files after its notice, and
 import contextlib
 import os
 import random
-from collections.abc import Callable
+import time
+from collections.abc import Callable, Iterator
 
 from kestrel.cluster import membership
 from kestrel.cluster.catalog.copies import CopyList, Overtaken
@@ -22,8 +23,8 @@ from kestrel.runtime.member import Member
 
 #: The shares of the notice for which one read, and one copy, may hold the node up. A stuck disk would take all of it.
 _READ_SHARE, _COPY_SHARE = 0.2, 0.5
-#: After so many files it looks again at which are the most urgent, since more hosts may have got notice.
-_FILES_PER_ROUND = 64
+#: After so long it looks again at which files are the most urgent, since more hosts may have got notice.
+_ROUND_SECONDS = 1.0
 
 #: A folder, and one of its files.
 _File = tuple[str, DurableFile]
@@ -35,6 +36,7 @@ class LastCopies:
     def __init__(self, context: Context, staying: Callable[[], dict[str, Member]]) -> None:
         self._context, self._etcd, self._staying = context, context.etcd, staying
         client, seconds = context.config.store_client(), context.config.settings.notice_seconds
+        self._client = client
         self._check = CopyCheck(
             client.impatient(timeout=_READ_SHARE * seconds), client.impatient(timeout=_COPY_SHARE * seconds)
         )
@@ -56,8 +58,11 @@ class LastCopies:
             # Two nodes that have not yet heard of each other's notice must not both count on the other.
             return self._etcd.txn(membership.can_be_relied_on(self._etcd, self._keepers_now())).succeeded
         self._check.forget_failures()
-        while (urgent := self._unsafe(files)[:_FILES_PER_ROUND]) and not self._context.stop.is_set():
-            outcomes = zip(urgent, in_parallel(self._make_safe, urgent), strict=True)
+        # A ping proves no copy good. But it quickly shows which files cannot wait until the rest have been read.
+        partners = present({node for _, file in files for node in file.nodes}, self._staying())
+        self._check.note_silence(health.silent_members(self._client, {each.name: each for each in partners}))
+        while (urgent := self._unsafe(files)) and not self._context.stop.is_set():
+            outcomes = zip(urgent, in_parallel(self._make_safe, _for_one_round(urgent)), strict=False)
             put_off = {each for each, is_done in outcomes if not is_done}
             files = [each for each in files if each not in put_off]
         return False
@@ -80,7 +85,7 @@ class LastCopies:
         return {staying[m.name] if has_stayed(m, staying) else m for m in self._keepers.values()}
 
     def _unsafe(self, files: list[_File]) -> list[_File]:
-        """Those that have no keeper that stays. The ones that no such node is even listed for come first."""
+        """Those that have no keeper that stays. Those with the fewest holders that stay and answer come first."""
         staying = self._staying()
 
         def is_settled(path: str) -> bool:
@@ -89,7 +94,8 @@ class LastCopies:
             )
 
         unsafe = [(folder, file) for folder, file in files if not is_settled(file.path(folder))]
-        return sorted(unsafe, key=lambda each: len(present(each[1].nodes, staying)))
+        answering = {node for node in staying if not self._check.is_silent(node)}
+        return sorted(unsafe, key=lambda each: len(answering.intersection(each[1].nodes)))
 
     def _make_safe(self, each: _File) -> bool:
         (folder, file), staying = each, self._staying()
@@ -105,3 +111,11 @@ class LastCopies:
         if good:
             self._keepers[file.path(folder)] = good[0]
         return bool(good)
+
+
+def _for_one_round(files: list[_File]) -> Iterator[_File]:
+    deadline = time.monotonic() + _ROUND_SECONDS
+    for each in files:
+        yield each
+        if time.monotonic() > deadline:
+            return

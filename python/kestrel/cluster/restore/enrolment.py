@@ -52,7 +52,8 @@ class Enrolment:
                 old, unchanged = Topology.of(entry), [Modified(topology.KEY, entry.modified if entry else 0)]
                 new = old.merged(known)
                 if not self._proposed:
-                    new = new.with_file(self._config, self._node.host, earlier)
+                    running = {member.host for member in membership.stores(etcd).values()}
+                    new = new.with_file(self._config, self._node.host, earlier, running)
                 if new == old:
                     break
                 _await_the_forgotten(etcd, old, new, known, unchanged)

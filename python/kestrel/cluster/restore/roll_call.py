@@ -93,7 +93,9 @@ class RollCall:
                 written_off.add(self._me)
         retired = frozenset(host for host in drained if host in published.get(host, ()))
         members = desired.value["hosts"] if self._me in desired.value["hosts"] else ()
-        return Note(frozenset(written_off), retired, frozenset(members), frozenset(topology.read(etcd).hosts))
+        hosts, sizes = frozenset(topology.read(etcd).hosts), by_host(etcd.list(COUNTS_BY, fast=True))
+        up_to_date = frozenset(host for host, size in sizes.items() if size >= len(hosts) > 0)
+        return Note(frozenset(written_off), retired, frozenset(members), hosts, up_to_date)
 
     def _publish(self, etcd: Etcd, old: Note, new: Note, is_latest: Clause) -> None:
         """A write-off is on the disk before it is in the catalog, and stays there longer."""
@@ -120,4 +122,7 @@ class RollCall:
             writes = [Delete(LEFT_OUT, prefix=True)]
             if exclusion.is_small(len(hosts)):
                 writes = [write for host in left_out for write in give_up(host)]
+            for host in left_out:
+                if sizes := [len(note.hosts) for note in notes.values() if host in note.up_to_date]:
+                    writes.append(Put(COUNTS_BY + host, max(sizes)))
             etcd.txn([Exists(LEFT_OUT + host) for host in left_out], writes)

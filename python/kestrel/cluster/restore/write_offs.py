@@ -45,6 +45,8 @@ class Note(NamedTuple):
     members: frozenset[str] = frozenset()
     #: The hosts of the topology when it last looked.
     hosts: frozenset[str] = frozenset()
+    #: The control hosts that had told the catalog that they count by all of those. A backup may be older than that.
+    up_to_date: frozenset[str] = frozenset()
 
     def encode(self) -> str:
         """In JSON."""
