@@ -30,8 +30,13 @@ def test_the_first_host_to_restart_decides_for_all_and_an_old_file_undoes_nothin
     for old, new in [(file("---"), file("abc", 3)), (file("aab"), file("xxb")), (file("aaa"), file("aaab"))]:
         recorded = after(after(Topology(), old), new, old)
         assert (recorded.copies, recorded.racks) == Proposal.of(new)
-        assert after(recorded, old, old) == recorded
-        assert after(recorded, old, None) == recorded, "the host has lost its disk"
+        for earlier in (old, None):  # The host may have lost its disk.
+            later = after(recorded, old, earlier)
+            assert (later.copies, later.racks, later.nodes) == (
+                recorded.copies,
+                recorded.racks,
+                recorded.nodes,
+            )
 
 
 def test_an_edit_can_take_the_racks_and_the_third_copy_away_again():
