@@ -11,7 +11,7 @@ import numpy as np
 import pytest
 from kestrel.cluster.catalog import keys
 from kestrel.cluster.etcd import connect, connect_to
-from kestrel.cluster.etcd.disk import ask_hosts
+from kestrel.cluster.etcd.disk import EtcdDisk, ask_hosts
 from kestrel.cluster.membership import NODES
 from kestrel.cluster.processes import ProcessRegistry
 from kestrel.cluster.restore.write_offs import WRITTEN_OFF, NoteFile
@@ -339,3 +339,14 @@ def test_a_restore_takes_in_the_nodes_of_a_catalog_that_was_founded_anew(start_c
     wait_for_nodes_on(cluster, ["host0", "host1"])
     cluster.kestrel("orphans", "adopt", "--all")
     assert batches(cluster) == ["today"]
+
+
+def test_restores_on_three_hosts_at_once_do_not_tie(start_cluster, tmp_path):
+    cluster = start_cluster(3)
+    cluster.kestrel("backup", tmp_path / "backup")
+    cluster.down()
+    for child in [
+        cluster.popen("restore", tmp_path / "backup", "--overwrite", "--name", host) for host in OLD
+    ]:
+        assert child.communicate() and child.returncode == 0
+    assert len({EtcdDisk(cluster.config, host).report().generation for host in OLD}) == 3

@@ -17,7 +17,7 @@ import time
 from collections.abc import Iterator, Sequence
 from pathlib import Path
 
-from kestrel.cluster.config import Config
+from kestrel.cluster.config import CONTROL_HOSTS, Config
 from kestrel.cluster.etcd.client import Delete, Etcd, Put
 from kestrel.cluster.etcd.cold_start import VOTERS, Report
 from kestrel.cluster.etcd.connection import connect_urls
@@ -91,6 +91,9 @@ def new_generation(
             # The clock only tells apart two generations that began in ignorance of each other.
             saved = etcd.get(DESIRED_MEMBERS)
             generation = max(after + 1, saved.value["generation"] + 1 if saved else 0, int(time.time()))
+            if restore:
+                # Each host has numbers of its own, so that one of several restores in the same second wins.
+                generation += (config.control_hosts.index(host) - generation) % CONTROL_HOSTS
             desired = Put(DESIRED_MEMBERS, {"generation": generation, "hosts": sorted(hosts)})
             etcd.txn(then=[desired, Delete(REACHED, True), Delete(RESTORED, True)], idempotent=True)
             if restore:
