@@ -14,6 +14,9 @@ ingest matches its features and types to the orphans that could stand beside it.
 **What did not work.** The drop and the adoption cannot be one transaction: a record that is overwritten keeps the revision that created it,
 by which pins know their batches. The orphan stops all jobs in between.
 
+The first fix took an equal first row for proof that a batch without ids had grown from an orphan, and so refused a sound one. That is now only
+a reason to read the larger of the two, and compare its ends with the smaller.
+
 **Test.** `test_adoption_takes_just_what_an_ingest_would` in `tests/cluster/restore/test_as_it_was.py`.
 
 **Cost.** An ingest reads the labels of its dataset's orphans.

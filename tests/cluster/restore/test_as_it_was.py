@@ -57,7 +57,7 @@ def story(start_module_rig):
         ingest("days", rig.points(20, 10 * number), batch=day)
     ingest("wider", with_amounts(20, np.int64), keep="amount")
     ingest("named", features(0, "abc"))
-    for dataset in ("reversed", "grown"):
+    for dataset in ("reversed", "grown", "alike"):
         ingest(dataset, without_ids(rig))
     copied = ingest("signs", signed(rig), keep="card").folder
     client.drop("gone", "b"), client.drop("held", "b")
@@ -79,6 +79,7 @@ def story(start_module_rig):
     ingest = client.ingest
     ingest("days", rig.points(20, 50), batch=DAYS[-1])
     ingest("named", features(20, "cba"))
+    ingest("alike", pa.concat_tables([without_ids(rig)[:1], rig.points(60, 5).drop_columns("id")]))
     ingest("reversed", without_ids(rig)[::-1])
     ingest("grown", pa.concat_tables([without_ids(rig), rig.points(5, 5).drop_columns("id")]))
     ingest("signs", rig.points(20, 2**63).append_column("card", [np.arange(20, dtype=np.int32)]), keep="card")
@@ -91,7 +92,7 @@ def test_batches_keep_the_order_of_their_ingests(story):
 
 
 @pytest.mark.parametrize(
-    ("dataset", "count"), {"wider": 2, "named": 2, "reversed": 1, "grown": 1, "signs": 1}.items()
+    ("dataset", "count"), {"wider": 2, "named": 2, "reversed": 1, "grown": 1, "alike": 2, "signs": 1}.items()
 )
 def test_adoption_takes_just_what_an_ingest_would(story, dataset, count):
     assert len(story.client.batches(dataset)) == count

@@ -128,7 +128,7 @@ def _adopt_batch(
             )
         return f"Left {folder}: batch {twin.name} of dataset {dataset} is a whole copy of it, so you may discard it."
 
-    candidate = _candidate(batch)
+    candidate = _candidate(config, etcd, batch, manifest)
     objectors = admission.objections(dataset, _live(etcd, dataset), candidate)
     if conflicts := list({other.folder: other for other, _ in objectors}.values()):
         twins.note_unfit(etcd, dataset, conflicts)
@@ -158,12 +158,18 @@ def _adopt_batch(
     return f"Adopted {manifest.owner}{f', in place of {names}, whose files are gone' if conflicts else ''}."
 
 
-def _candidate(batch: Batch) -> admission.Candidate:
+def _candidate(config: Config, etcd: Etcd, batch: Batch, manifest: Manifest) -> admission.Candidate:
     def overlap(other: Batch) -> str | None:
-        # One may be the other with rows added. An ingest would have seen that, had a restore not come between.
         shares_an_end = other.first_row == batch.first_row != "" or other.last_row == batch.last_row != ""
-        may_repeat = other.generation > batch.generation and shares_an_end
-        return admission.IN_PART if may_repeat else None
+        if other.generation <= batch.generation or not shares_an_end:
+            return None
+        from kestrel.cluster.restore.grown import has_at_an_end  # It loads Arrow.
+
+        smaller, larger = sorted([batch, other], key=lambda each: each.points)
+        files = manifest.files if larger is batch else catalog.locate(etcd, larger.folder)
+        return (
+            admission.IN_PART if has_at_an_end(config.store_client(), etcd, larger, files, smaller) else None
+        )
 
     return admission.Candidate(batch, by_position=True, checks_ids=any(batch.ordinal[:2]), overlap=overlap)
 
