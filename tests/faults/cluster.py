@@ -7,17 +7,17 @@ import shutil
 import subprocess
 import time
 from collections import defaultdict
+from collections.abc import Iterable
 from pathlib import Path
 from random import Random
 
 from .failpoints import Failpoints
-from .machines import SCRATCH, Host, sh
+from .machines import RACKS, SCRATCH, Host, sh
 
 LEASE_SECONDS = 3
 RECOVERY_SECONDS = 120
 #: The first hosts, which alone can be members of etcd.
 CONTROL_HOSTS = 5
-RACKS = 3
 SETTINGS = {
     "run_dir": SCRATCH,
     "lease_seconds": LEASE_SECONDS,
@@ -44,6 +44,11 @@ def _is_running(process: subprocess.Popen) -> bool:
     return process.poll() is None
 
 
+def on_own_disks(config: str) -> str:
+    """Moves the folder of each host and node in this text of a cluster.toml to its host's disk."""
+    return re.sub(r'dir = "[^"]*/(h\d)', rf'dir = "{SCRATCH}/\1/disk/\1', config)
+
+
 class Cluster:
     """Three or four hosts, or five to seven if large. One runs two nodes, which must never count as two machines.
 
@@ -51,10 +56,20 @@ class Cluster:
     """
 
     def __init__(
-        self, kestrel: Path, logs: Path, rng: Random, wide: bool, large: bool, settings: dict, racked=False
+        self,
+        kestrel: Path,
+        logs: Path,
+        rng: Random,
+        wide: bool,
+        large: bool,
+        settings: dict,
+        racked=False,
+        host_count: int | None = None,
     ):
-        count = rng.choice([2 * RACKS] if racked else [5, 6, 7] if large else [3, 4, 4])
+        count = host_count or rng.choice([2 * RACKS] if racked else [5, 6, 7] if large else [3, 4, 4])
         self.hosts = [Host(number) for number in range(count)]
+        #: The hosts that will never return. The cluster still lists their nodes.
+        self.gone: list[Host] = []
         self._racked, self.copies = racked, settings.get("copies", 2)
         self.shared_host = rng.choice(self.hosts)
         self.failpoints = Failpoints(SCRATCH / "failpoints")
@@ -72,11 +87,11 @@ class Cluster:
     def _write_config(self, settings: dict, nodes: int) -> Path:
         hosts = [f"{host.name}={host.address}" for host in self.hosts]
         if self._racked:
-            hosts = [f"{host}@rack{number % RACKS}" for number, host in enumerate(hosts)]
+            hosts = [f"{host.name}={host.address}@{host.rack}" for host in self.hosts]
         flags = [f"--set={name}={value}" for name, value in settings.items()]
         file = SCRATCH / "config" / "cluster.toml"
         sh(self._kestrel, "init", file.parent, f"--nodes-per-host={2 * nodes}", *flags, "--host", *hosts)
-        text = re.sub(r'dir = "/var/lib/kestrel/(h\d)', rf'dir = "{SCRATCH}/\1/disk/\1', file.read_text())
+        text = on_own_disks(file.read_text())
         others = [host for host in self.hosts if host is not self.shared_host]
         unwanted = [f'name = "{host.name}-{number}"' for host in others for number in range(nodes, 2 * nodes)]
         tables = (table for table in text.split("\n\n") if not any(name in table for name in unwanted))
@@ -86,7 +101,7 @@ class Cluster:
     def start(self, hosts: list[Host]) -> None:
         """Runs `kestrel host` wherever it is not running."""
         for host in hosts:
-            if host in self._supervisors and _is_running(self._supervisors[host]):
+            if host in self.gone or (host in self._supervisors and _is_running(self._supervisors[host])):
                 continue
             (self._logs / host.name).mkdir(parents=True, exist_ok=True)
             with (self._logs / host.name / "host.log").open("a") as log:
@@ -102,6 +117,14 @@ class Cluster:
         """Sends SIGTERM to the host's supervisor, and returns that."""
         self._supervisors[host].terminate()
         return self._supervisors[host]
+
+    def take_for_good(self, host: Host) -> None:
+        host.kill()
+        self.keep_logs(host)
+        self.gone.append(host)
+        self.hosts = [other for other in self.hosts if other is not host]
+        if self.shared_host is host:
+            self.shared_host = self.hosts[0]
 
     def operate(self, *arguments: object, on: Host | None = None) -> subprocess.CompletedProcess:
         """Runs an operator's `kestrel` command, on a host or beside the clients."""
@@ -152,7 +175,12 @@ class Cluster:
         return [pid for command in (NODE, "ray::", ETCD) for pid in host.pids(command)]
 
     def rack_of(self, host: Host) -> list[Host]:
-        return self.hosts[self.hosts.index(host) % RACKS :: RACKS]
+        return [other for other in self.hosts if other.rack == host.rack]
+
+    def is_in_doubt_without(self, lost: list[Host]) -> bool:
+        """Whether docs/recovery.md lets the cluster wait for an operator's word once these hosts fall silent together."""
+        answering, size = len(self.hosts) - len(lost), len(self.hosts) + len(self.gone)
+        return len(set(lost) & set(self.hosts[:CONTROL_HOSTS])) > 1 and answering < max(4, size / 2)
 
     def named(self, name: str) -> Host:
         return next(host for host in self.hosts if host.name == name)
@@ -167,15 +195,22 @@ class Cluster:
         """The host and the pid of the node that coordinates the newest job."""
         names = [job["coordinator"] for job in status["jobs"] if job["state"] == "running"]
         names = [name for name in (*names, *(job["coordinator"] for job in status["jobs"][::-1])) if name]
-        nodes = [node for node in status["nodes"] if node["name"] in names[:1]]
+        nodes = [node for node in status["nodes"] if node["name"] in names[:1] and not is_on(node, self.gone)]
         return (self.named(nodes[0]["host"]), nodes[0]["pid"]) if nodes else None
 
 
-def ails(status: dict | None) -> str | None:
-    """What keeps the cluster from being whole, by its own account."""
+def is_on(node: dict, hosts: Iterable[Host]) -> bool:
+    return any(node["host"] == host.name for host in hosts)
+
+
+def ails(status: dict | None, gone: Iterable[Host] = ()) -> str | None:
+    """What keeps the cluster from being whole, by its own account. It must know that the hosts in `gone` are down."""
     if status is None:
         return "status does not answer"
-    if down := [node["name"] for node in status["nodes"] if node["state"] != "up" or not node["worker_pid"]]:
+    if left := [node["name"] for node in status["nodes"] if is_on(node, gone) and node["state"] != "down"]:
+        return f"nodes that are gone but not down: {left}"
+    nodes = [node for node in status["nodes"] if not is_on(node, gone)]
+    if down := [node["name"] for node in nodes if node["state"] != "up" or not node["worker_pid"]]:
         return f"nodes not up: {down}"
     if sum(member["healthy"] and member["voter"] for member in status["etcd"]) < 3:
         return "fewer than three etcd members are healthy voters"

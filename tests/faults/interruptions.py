@@ -25,7 +25,7 @@ ACTIONS = [*LOSSES, "kill host", "old disk", "partition"]
 
 
 def is_interrupted(seed: int) -> bool:
-    """Seeds from eight billion on have a racked cluster, and only the faults of this module."""
+    """Seeds from eight billion on, until the reshaped ones, have a racked cluster, and only the faults of this module."""
     return seed >= FIRST_INTERRUPTED_SEED
 
 

@@ -19,6 +19,7 @@ SCRATCH = Path("/run/k")  # short, for the sake of Unix sockets
 CLOCK_LIBRARY = SCRATCH / "clock.so"
 SUBNET = "10.201.0"
 CLIENTS_ADDRESS = f"{SUBNET}.254"
+RACKS = 3
 DISK_BYTES = 8 << 30  # sparse
 EXT4_IOC_SHUTDOWN, EXT4_GOING_FLAGS_NOLOGFLUSH = 0x8004587D, 2
 #: Attaching and detaching take a fraction of a second, unless strace hangs.
@@ -185,6 +186,7 @@ class Host:
     def __init__(self, number: int):
         self.name = f"h{number}"
         self.address = f"{SUBNET}.{number + 1}"
+        self.rack = f"rack{number % RACKS}"
         self.root = SCRATCH / self.name
         self.disk = Disk(self.root)
         self.busy = threading.Lock()

@@ -62,7 +62,7 @@ class Nemesis:
         self._longest_ambush = SLOW_DISK_SECONDS if is_lagging else math.inf
         self._status: dict = {}
         self._struck: set[Fault] = set()
-        self._failpoint_locks = defaultdict(threading.Lock)
+        self._failpoint_locks = defaultdict(threading.RLock)
         # Kestrel survives the loss of one host's data. So once a host has lost some, only that host
         # may lose more, until Kestrel says that all is repaired. Flipped bits may lie unseen for good.
         self._doomed: Host | None = None
@@ -90,7 +90,7 @@ class Nemesis:
         while True:
             self.cluster.start(self.cluster.hosts)
             status = self.client.status()
-            if not (why := ails(status)):
+            if not (why := ails(status, self.cluster.gone)):
                 break
             if self.history.now() > since + RECOVERY_SECONDS:
                 self.history.note("stuck", since=since, why=why, status=status)
@@ -109,7 +109,7 @@ class Nemesis:
     def strike(self, fault: Fault) -> None:
         rng = Random(fault.seed)
         if fault.action in (*OPERATIONS, *ORDEALS, DRAINED_DEPOSAL, RETURN, LOST_RACK):
-            return getattr(self._operations, fault.action.replace(" ", "_"))(fault, rng)
+            return self.operate(fault)
         if fault.action in (*SCRIPTS, SLOW_COPY):
             scripts = {"depose a coordinator": self.depose, "amnesia": self.amnesia}
             return scripts.get(fault.action, self.ambush)(fault, rng)
@@ -127,13 +127,28 @@ class Nemesis:
                 else:
                     mend.enter_context(self.having(victim.hosts))
                 impatience.cancel()
-                caught = {"missed": fault.failpoint}
-                if all(map(self.failpoints.held, holds_of(fault))):
-                    caught = {"failpoint": fault.failpoint, "phase": fault.phase}
-                mend.enter_context(self.recording(fault, victim.hosts, **caught))
+                mend.enter_context(self.recording(fault, victim.hosts, **self.catch_details(fault)))
                 mend.enter_context(ACTIONS[fault.action](self.cluster, victim, rng))
                 self.let_go(fault)
             time.sleep(fault.seconds)
+
+    def operate(self, fault: Fault) -> None:
+        getattr(self._operations, fault.action.replace(" ", "_"))(fault, Random(fault.seed))
+
+    def catch_details(self, fault: Fault) -> dict[str, str]:
+        """What the history says of the moment at which the fault struck."""
+        if all(map(self.failpoints.held, holds_of(fault))):
+            return {"failpoint": fault.failpoint, "phase": fault.phase}
+        return {"missed": fault.failpoint}
+
+    @contextlib.contextmanager
+    def holding_work(self, fault: Fault, hosts: list[Host], rng: Random) -> Iterator[None]:
+        """Holds some work at the failpoint, and records what is done to these hosts meanwhile as the fault."""
+        with self._failpoint_locks[fault.failpoint]:
+            self.catch(fault, rng)
+            with self.recording(fault, hosts, **self.catch_details(fault)):
+                yield
+            self.let_go(fault)
 
     def let_go(self, fault: Fault) -> None:
         for name in holds_of(fault):

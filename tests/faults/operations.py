@@ -21,8 +21,8 @@ from . import actions
 from .actions import Victim
 from .adoption import MAINTENANCE_SECONDS, Story
 from .client import Client, Turnstile
-from .cluster import CONTROL_HOSTS, LEASE_SECONDS, RACKS, RECOVERY_SECONDS, Stuck, ails
-from .machines import SCRATCH, Host, sh
+from .cluster import CONTROL_HOSTS, LEASE_SECONDS, RECOVERY_SECONDS, Stuck, ails
+from .machines import RACKS, SCRATCH, Host, sh
 from .schedule import COMBINED, DISK_AILMENTS, Fault
 
 if TYPE_CHECKING:
@@ -247,6 +247,8 @@ class Operations:
                 for host in hosts:
                     with actions.disk_out(cluster, host):
                         host.disk.format()
+                if cluster.is_in_doubt_without(hosts):
+                    self._insist("etcd", "write-off", *(host.name for host in hosts))
                 workload.ingest_once(nemesis.client)
                 self._until(
                     "a job without the rack", lambda: workload.run(nemesis.client, workload.new_job(rng)).ok

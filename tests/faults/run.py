@@ -1,10 +1,11 @@
 """One seeded run, from empty hosts to a recorded history."""
 
 import time
+from collections.abc import Callable
 from pathlib import Path
 from random import Random
 
-from . import interruptions, schedule
+from . import interruptions, reshaping, schedule
 from .client import Client
 from .cluster import IMPATIENT_WITH_DISKS, LEASE_SECONDS, Cluster, Stuck
 from .history import History
@@ -18,9 +19,35 @@ PATIENCE_SECONDS = 180
 PART_SECONDS = 0.3
 
 
+def family_of(seed: int) -> tuple[Callable[[int, float], schedule.Schedule], type[Nemesis]]:
+    """What draws the seed's faults, and what carries them out."""
+    if reshaping.is_reshaped(seed):
+        return reshaping.draw, reshaping.Reshaper
+    if interruptions.is_interrupted(seed):
+        return interruptions.draw, interruptions.Interrupter
+    return schedule.draw, Nemesis
+
+
+def make_cluster(seed: int, kestrel: Path, logs: Path, rng: Random) -> Cluster:
+    if reshaping.is_reshaped(seed):
+        return Cluster(
+            kestrel,
+            logs,
+            rng,
+            wide=False,
+            large=False,
+            settings=reshaping.SETTINGS,
+            host_count=reshaping.HOST_COUNT,
+        )
+    is_wide = schedule.is_wide(seed) or (schedule.is_ailing(seed) and not schedule.is_scouted(seed))
+    settings = IMPATIENT_WITH_DISKS if schedule.is_ailing(seed) else {}
+    settings = settings | ({"copies": 3} if schedule.has_three_copies(seed) else {})
+    return Cluster(kestrel, logs, rng, is_wide, schedule.is_large(seed), settings, schedule.is_racked(seed))
+
+
 def run_in_sandbox(seed: int, kestrel: Path, folder: Path) -> None:
-    is_interrupted = interruptions.is_interrupted(seed)
-    plan, rng = (interruptions if is_interrupted else schedule).draw(seed, LEASE_SECONDS), Random(seed)
+    draw, make_nemesis = family_of(seed)
+    plan, rng = draw(seed, LEASE_SECONDS), Random(seed)
     points = Points(
         seed,
         dim=rng.choice([3, 8, 24, 24]),
@@ -33,18 +60,11 @@ def run_in_sandbox(seed: int, kestrel: Path, folder: Path) -> None:
     history.note("setup", points=vars(points), one_at_a_time=plan.one_at_a_time, faults=faults)
 
     prepare_sandbox()
-    is_wide = schedule.is_wide(seed) or (schedule.is_ailing(seed) and not schedule.is_scouted(seed))
-    settings = IMPATIENT_WITH_DISKS if schedule.is_ailing(seed) else {}
-    settings = settings | ({"copies": 3} if schedule.has_three_copies(seed) else {})
-    cluster = Cluster(
-        kestrel, folder / "logs", rng, is_wide, schedule.is_large(seed), settings, schedule.is_racked(seed)
-    )
+    cluster = make_cluster(seed, kestrel, folder / "logs", rng)
     workload = Workload(
         Client("first", kestrel, cluster.environment, "d", points, history, PATIENCE_SECONDS), seed
     )
-    nemesis = (interruptions.Interrupter if is_interrupted else Nemesis)(
-        cluster, workload, schedule.is_lagging(seed)
-    )
+    nemesis = make_nemesis(cluster, workload, schedule.is_lagging(seed))
     try:
         cluster.found()
         nemesis.recover()

@@ -10,6 +10,8 @@ from .campaign import can_make_sandboxes, run_seed
 SEEDS = [1, 2, 3, 4, 10, 1002, 2002, 12_002, 1_000_000_001, 2_000_000_002, 2_000_000_116, 5_000_000_002]
 SEEDS += [7_000_000_008]
 SEEDS += [8_000_000_008]
+# A long run goes first, so that the workers end together.
+SEEDS.insert(0, 9_000_000_008)
 
 
 @pytest.mark.parametrize("seed", SEEDS)
