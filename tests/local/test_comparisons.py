@@ -53,8 +53,18 @@ def test_a_stand_in_is_not_guessed(earlier, added, asked):
         compared(earlier, f"{earlier} {added}", asked)
 
 
-@pytest.mark.parametrize(("column", "kept_as"), [("id", "key"), ("txn", "txn")])
-def test_what_is_new_goes_by_keys_and_not_by_the_numbers_of_rows(tmp_path, column, kept_as):
+@pytest.mark.parametrize(
+    ("column", "kept_as", "is_named"),
+    [
+        ("id", "key", True),
+        ("id", "key", False),
+        ("txn", "txn", True),
+        pytest.param(
+            "txn", "txn", False, marks=pytest.mark.xfail(strict=True, reason="earlier reports name no key")
+        ),
+    ],
+)
+def test_what_is_new_goes_by_keys_and_not_by_the_numbers_of_rows(tmp_path, column, kept_as, is_named):
     for day in range(3):
         vectors = np.random.default_rng(day).standard_normal((300, 4), np.float32)
         vectors[7] = 30 * (day + 1) * np.eye(4)[day]
@@ -66,7 +76,10 @@ def test_what_is_new_goes_by_keys_and_not_by_the_numbers_of_rows(tmp_path, colum
     old, ranked = (
         kestrel.outliers(tmp_path / name, top)[kept_as].to_pylist() for name, top in [("1", 20), ("2", 40)]
     )
-    new = kestrel.outliers(tmp_path / "2", 20, new_since=tmp_path / "1")[kept_as].to_pylist()
+    earlier, later = (FolderResult(tmp_path / name) for name in "12")
+    for result in () if is_named else (earlier, later):
+        del result.report["key"]
+    new = later.outliers(20, new_since=earlier)[kept_as].to_pylist()
     assert new == [key for key in ranked if key not in old][:20] and new[0] == "t2-7"
 
 
