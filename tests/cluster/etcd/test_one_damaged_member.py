@@ -616,6 +616,6 @@ def test_a_backup_is_taken_from_a_sound_member_or_leaves_the_last_one_alone(star
     assert b"wrotten" not in saved
 
     for host in (second, third):
-        damage_folder(rig, host, keys.batch("cards", "monday"), folder)
+        damage(rig, host, f'"folder":"{folder}'.encode(), bad)
     assert rig.kestrel("backup", backup, check=False).returncode == UNAVAILABLE
     assert backup.read_bytes() == saved and not list(tmp_path.glob(".draft-*"))
