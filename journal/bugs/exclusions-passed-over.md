@@ -14,4 +14,4 @@
 
 **Test.** `tests/local/test_exclusions.py`.
 
-**Cost.** A lone name such as `SHOP  123` looks like two columns, and needs a second column or Parquet. One value that looks like a file or a list must be given to `--where`.
+**Cost.** A lone name such as `SHOP  123` looks like two columns, and needs quotes. A second check found that even those were refused. One value that looks like a file or a list must be given to `--where`.

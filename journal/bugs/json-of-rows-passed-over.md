@@ -14,4 +14,4 @@
 
 **Test.** `test_json_is_passed_over_only_if_it_holds_no_rows` in `tests/lake/test_locations.py`.
 
-**Cost.** A list of records with fractions, such as a log of training, looks like rows, and needs a name that begins with `_`.
+**Cost.** A second check found lone metrics refused, so a record must now have two numbers. A list of those, such as a log of training, looks like rows, and needs a name that begins with `_`.

@@ -143,6 +143,7 @@ def test_json_is_passed_over_only_if_it_holds_no_rows(tmp_path):
         {"id": 7, "model": {"dim": 3, "rate": 0.01}},
         {name: {"mean": 0.5, "std": 2} for name in "xyz"},
         {"fields": [{"id": 1, "name": "x"}, {"id": 2, "name": "y"}], "counts": {"0": 49, "1": 1}},
+        {"metrics": [{"name": "auc", "value": 0.93}], "percentiles": {"50": 1.2, "99": 8.1}},
         {"files": [{"path": "day.parquet", "size": 1}, {"path": "README", "size": 2}]},
     ):
         (tmp_path / "other.json").write_text(json.dumps(notes))

@@ -118,6 +118,7 @@ def test_cards_are_known_as_other_programs_write_them(left_out, tmp_path):
     pq.write_table(pa.table({"code": ["C1", "C2 ", None]}), tmp_path / "list.parquet")
     assert left_out("--exclude=code=@list.parquet") == {1, 2}
     assert left_out("--exclude=code=C1") == {1}
+    assert left_out("--exclude=code=@frozen", 'code\n"SHOP  4411"\nC1') == {1}
 
 
 def test_values_from_python_are_honoured_or_refused(result):

@@ -109,8 +109,9 @@ def _from_text(text: str, path: str, column: str) -> list[Cell]:
         raise UnicodeError
     # Files that were joined may each begin with a byte order mark, and need not end their last lines.
     lines = io.StringIO(text.replace("\ufeff", "\n"), newline="").readlines()
+    quoted = {line.strip()[1:-1].strip() for line in lines if line.startswith('"')}
     records = list(_records(lines, path, column))
-    headed = [_cell(row, header, path, column) for header, row in records if header and row]
+    headed = [_cell(row, header, path, column, quoted) for header, row in records if header and row]
     unheaded = [row for header, row in records if not header]
     if first := next((header for header, _ in records if header), None):
         above = [title for (line,) in unheaded for title in _titles(line, first, path)]
@@ -123,7 +124,7 @@ def _from_text(text: str, path: str, column: str) -> list[Cell]:
             raise InputError(
                 f"{path} has several columns, as in {','.join(row)!r}, and none is headed {column}; save it as CSV with that header"
             )
-    return list(filter(None, (_cell(row, _Header(",", [column], 0), path, column) for row in rows)))
+    return list(filter(None, (_cell(row, _Header(",", [column], 0), path, column, quoted) for row in rows)))
 
 
 def _rows(lines: list[str], start: int, separator: str) -> Any:
@@ -192,16 +193,17 @@ def _titles(line: str, header: _Header, path: str) -> list[Cell]:
     return list(map(Title, possible))
 
 
-def _cell(row: list[str], header: _Header, path: str, column: str) -> Cell:
+def _cell(row: list[str], header: _Header, path: str, column: str, quoted: set[str]) -> Cell:
+    """A row's value. One that is alone on its line must not look like several, unless it is among the `quoted`."""
     cell = "".join(row[header.place : header.place + 1]).strip()
     # A file that does not end its last line runs into the next one's header.
     is_run_on = re.search(rf"\d{re.escape(column)}\Z", cell, re.IGNORECASE)
     fields = re.split(rf"[{_SEPARATORS[1:]}]|  +", cell)
     has_columns = _LIKE_JSON.match(cell) or (len(fields) > 1 and any(map(_LIKE_A_CARD.fullmatch, fields)))
-    is_misread = len(row) == 1 and (is_run_on or has_columns)
+    is_misread = len(row) == 1 and cell not in quoted and (is_run_on or has_columns)
     if is_misread or len(row) <= header.place or "".join(row[len(header.names) :]).strip():
         raise InputError(
-            f"{path} has the row {row!r}, which does not fit its header, or is not one value; save it as CSV"
+            f"{path} has the row {row!r}, which does not fit its header, or is not one value; save it as CSV, with such a value in quotes"
         )
     if re.fullmatch(r"\d[.,]\d+E\+\d+", cell):
         raise InputError(f"{path} has {cell}, which a spreadsheet has rounded; save that column as text")

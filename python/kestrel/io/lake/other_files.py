@@ -25,8 +25,12 @@ _LIKE_ROWS = re.compile(
     re.MULTILINE | re.VERBOSE,
 )
 _TEXT_BYTES_MAX = 64 << 10
-#: Fractions in a list of records, or under the numbers of rows.
-_LIKE_RECORDS = re.compile(rb'(\[\s*\{[^{}]*:|"\d+"\s*:(\s*\{[^{}]*:)?)\s*-?\d+\.\d')
+_LIKE_RECORDS = re.compile(
+    rb"""  (?:\[|"\d+"\s*:)\s*\{ (?:[^{}:]*:)+? \s*-?\d (?:[^{}:]*:)+? \s*-?\d+\.\d  # A row with a number and a fraction.
+         | \{\s*("\d+")\s*:\s*-?\d [^{}]*\} [^{}]*\{\s*\1\s*:\s*-?\d+\.\d              # Two columns, by the rows' numbers.
+    """,
+    re.VERBOSE,
+)
 #: A key of JSON that holds a number, a list, or numbers by row. Statistics of a column are none of those.
 _KEY_OF_VALUES = re.compile(
     rb'"([^"]*)"\s*:(?=\s*(?:\{\s*"(?!mean|min|max|std|count)[^"]*"\s*:\s*)?(?:\[|"?-?\d))'
