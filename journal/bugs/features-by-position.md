@@ -9,7 +9,11 @@ strings.
 
 **Fix.** Both use `columns.in_order_of`.
 
-**Test.** `test_a_lone_feature_is_matched_by_name` in `tests/local/test_misread_input.py`, and
+An independent check of the readers found that the transformer then refused `pd.DataFrame(matrix)` beside a frame with names, which
+scikit-learn takes by position. So does the transformer now. Beside other numbers, 0, 1, ... are still labels, since a pivot makes such.
+
+**Test.** `test_the_transformer_takes_a_frame_without_names_by_position` and
+`test_a_lone_feature_is_matched_by_name` in `tests/local/test_misread_input.py`, and
 `test_the_transformer_matches_labels_that_scikit_learn_passes_over` beside it.
 
 **Cost.** None.

@@ -37,5 +37,7 @@ title that hid columns in both. Of 136 variants of three feeds, as spreadsheets 
 for the same features. A kept date or `$19.99` comes back as it was typed. Two ordinary forms are refused on purpose: a column of remarks where
 the features are not named, and a blank line in a file of one column, which is how Polars writes a missing value.
 
-**What was missed.** The readers were to grow no larger. Their Python went from 1,760 lines to about 2,250, and the engine gained about 90.
+An independent check then compared about 950 inputs in both releases. It found one wrong answer, and ten regressions. The files of the bugs have them.
+
+**What was missed.** The readers were to grow no larger. Their Python went from 1,760 lines to about 2,300, and the engine gained about 90.
 Sharing the rules saved less than the new checks took: the ends of streams, joined files, masks, mixed values and the list of rejects.

@@ -105,6 +105,11 @@ def test_tensors_that_are_stored_in_another_order():
     assert_refused_here_and_on_ray("a.parquet", "permuted axes")
     with pytest.raises(InputError, match="permuted axes"):
         kestrel.knn(table)
+    pq.write_table(TABLE.append_column("image", tensors), "b.parquet")
+    assert kestrel.knn("b.parquet").report["digest"] == kestrel.knn(TABLE).report["digest"]
+    PinnedInput(["b.parquet"], Reading())
+    with pytest.raises(InputError, match="permuted axes"):
+        kestrel.knn("b.parquet", vector_column="Image")
 
 
 @pytest.mark.parametrize("name", ["none", "None"])
@@ -153,6 +158,46 @@ def test_quotes_inside_a_cell_a_mask_and_bins_are_kept():
     ).kept
     assert kept["age"].to_pylist() == [1, None]
     assert kept["bin"].to_pandas().tolist() == [pd.Interval(0, 2), pd.Interval(2, 9)]
+
+
+@pytest.mark.parametrize(
+    "text",
+    [
+        'x,y,zip,shop\n1,2,10001,"Big Al\n3,4,10001,Aldi\n5,6,,Pizza 12"\n',
+        'x,y,zip,shop\n1,2,10001,"Big Al\n5,6,SW1,Pizza 12"\n',
+        'shop,x,y\n"Al, Big,1,2\nPizza 12",5,6\n',
+        'x,shop,y\r1,"Big Al,\r5,Pizza 12" ,6\r',
+        'shop,x,y\n"Big Al\nAldi,3,4\nPizza 12",5,6\n',
+        'x,y,shop\n1,2,"\n3,4,"\n',
+    ],
+)
+def test_two_stray_quotes_hide_no_rows(text):
+    with pytest.raises(InputError, match="line 2 opens a quote"):
+        kestrel.knn(written(text), vector_column="x,y")
+
+
+@pytest.mark.parametrize("place", range(3))
+def test_text_of_several_lines_may_be_in_any_column(place):
+    texts = ["Flat 2\nHigh St", "Flat 2, 14, High St\nLeeds", "a,b,c\n1,d,e\nf,g,h", 'a\n"b" ,"c" d']
+    frame = pd.DataFrame(POINTS[:4, :2], columns=["x", "y"])
+    frame.insert(place, "text", texts)
+    assert kestrel.knn(written(frame.to_csv(index=False)), keep="text").kept["text"].to_pylist() == texts
+
+
+@pytest.mark.parametrize(("gap", "cell"), [(",", r'"\"Roma\", the cafe"'), ("\t", '"Roma", the cafe')])
+def test_quotes_that_are_not_doubled(gap, cell):
+    feed = written(f"x{gap}shop\n1{gap}{cell}\n2{gap}Aldi\n")
+    assert kestrel.knn(feed, keep="shop").kept["shop"].to_pylist() == ['"Roma", the cafe', "Aldi"]
+
+
+def test_text_is_kept_from_any_container():
+    for keep, expected in [
+        (pd.DataFrame({"name": ["a", "b"]}), ["a", "b"]),
+        ({"name": np.array(["a", "b"], "T")}, ["a", "b"]),
+        ({"name": pd.Index(["a", np.nan], dtype=object)}, ["a", None]),
+        (pd.Series(["a", "b"], ["columns", "sparse"], name="name"), ["a", "b"]),
+    ]:
+        assert kestrel.knn(POINTS[:2], keep=keep).kept["name"].to_pylist() == expected
 
 
 def test_objects_of_polars_matter_only_where_they_are_used():
@@ -211,6 +256,16 @@ def test_the_transformer_matches_labels_that_scikit_learn_passes_over(labels, ki
     frame = pd.DataFrame(POINTS, columns=labels)
     fitted = kestrel.KNeighborsTransformer().fit(kind(frame))
     assert fitted.kneighbors(kind(frame.iloc[:, ::-1]), 1)[1].ravel().tolist() == list(range(20))
+
+
+@pytest.mark.filterwarnings("ignore:X .* feature names")
+def test_the_transformer_takes_a_frame_without_names_by_position():
+    bare, named = pd.DataFrame(POINTS), pd.DataFrame(POINTS, columns=list("uvwxyz"))
+    for points, queries in (named, bare), (bare, named):
+        fitted = kestrel.KNeighborsTransformer().fit(points)
+        assert fitted.kneighbors(queries, 1)[1].ravel().tolist() == list(range(20))
+    with pytest.raises(InputError, match="matched by name"):
+        fitted.kneighbors(pd.DataFrame(POINTS, columns=range(1, 7)))
 
 
 def test_what_pandas_users_pass_without_thinking():

@@ -147,10 +147,10 @@ class KNeighborsTransformer(ClassNamePrefixFeaturesOutMixin, TransformerMixin, B
             return self._fit_X, None
         matrix = self._validated(X := _with_columns(X), reset=False)
         # scikit-learn compares only labels that are strings, and only in the kinds of table that it knows.
-        labels = _labels(X)
-        if (
-            ordered := columns.in_order_of(getattr(self, "_labels", ()), labels, "the fitted data", "X")
-        ) != labels:
+        fitted, labels = getattr(self, "_labels", ()), _labels(X)
+        if _is_unnamed_beside(fitted, labels) or _is_unnamed_beside(labels, fitted):
+            fitted = ()
+        if (ordered := columns.in_order_of(fitted, labels, "the fitted data", "X")) != labels:
             matrix = matrix[:, list(map(labels.index, ordered))]
         return matrix, self._input(matrix)
 
@@ -231,6 +231,11 @@ def _with_columns(X):
 
 def _labels(X) -> tuple[str, ...]:
     return tuple(str(label) for label, _ in frames.typed_columns(X))
+
+
+def _is_unnamed_beside(labels: tuple[str, ...], others: tuple[str, ...]) -> bool:
+    """Beside words, the labels 0, 1, ... are those of a bare matrix. Beside other numbers, they may be a pivot's."""
+    return labels == tuple(map(str, range(len(labels)))) and not any(map(str.isdigit, others))
 
 
 def _refuse_ids(X) -> None:

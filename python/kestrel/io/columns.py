@@ -48,9 +48,21 @@ class AsText(str):
     __slots__ = ()
 
 
+class AsNumber(str):
+    """The name of one that it holds as numbers, so that a CSV's 12.5 and 12.50 are not taken for two codes."""
+
+    __slots__ = ()
+
+
 def typed_as(keep: Iterable[str], types: Mapping[str, str]) -> list[str]:
-    """The names to `keep`, marked where `types` has text."""
-    return [AsText(name) if types.get(name) == "string" else name for name in keep]
+    """The names to `keep`, marked where `types` has text or numbers."""
+
+    def marked(name: str) -> str:
+        if re.match(r"u?int|float|double|decimal", kind := types.get(name, "")):
+            return AsNumber(name)
+        return AsText(name) if kind == "string" else name
+
+    return list(map(marked, keep))
 
 
 def fold(name: str) -> str:

@@ -31,7 +31,7 @@ class CsvFile:
 
     def __init__(self, path: str, lines: Iterator[str]) -> None:
         self._path = path
-        self._separator, self._cells, self._lines = csv_text.split(path, lines)
+        self._separator, self._cells, self._lines, self._hidden = csv_text.split(path, lines)
         #: The columns, with types that serve only to choose their roles. Spreadsheets leave some without names or values.
         self.schema = pa.schema(
             (name, _rough_type(cells))
@@ -46,10 +46,14 @@ class CsvFile:
 
     def is_empty(self) -> bool:
         """Whether no row has a value."""
-        return not self._is_row.any()
+        return not (self._is_row.any() or self._hidden)
 
     def choose(self, vectors: Sequence[str], ids: str | None) -> None:
         """Settles how the features are written. Raises `InputError` for a row that may or may not be a point."""
+        features = set(map(self._cells.schema.get_field_index, vectors))
+        for places, (first, last) in self._hidden.items():
+            if features <= places:
+                raise csv_text.stray_quote(self._path, first, f"it takes in the rows up to line {last}")
         self._proven = self._proven_mark(vectors)
         self._mark = self._proven or self._usual_mark(vectors)
         is_row, count = self._is_row, int(self._is_row.sum())
@@ -129,8 +133,11 @@ class CsvFile:
         return floats
 
 
-def lossless_type(numbers: list[pa.Array], holds_ids: bool) -> pa.DataType:
-    """The type that changes none of these cells, which are one column's in all files of an input."""
+def lossless_type(numbers: list[pa.Array], holds_ids: bool, holds_amounts: bool) -> pa.DataType:
+    """The type that changes none of these cells, which are one column's in all files of an input.
+
+    If the column is known to hold amounts, it does not matter how each is spelt.
+    """
     cells = pa.chunked_array(numbers, pa.string())
     if cells.null_count == len(cells):
         return pa.int64() if holds_ids else pa.null()
@@ -144,10 +151,17 @@ def lossless_type(numbers: list[pa.Array], holds_ids: bool) -> pa.DataType:
         return pa.float64()
     texts = cells.cast(pa.large_string()).unique().drop_null()
     # Codes such as 1.1 and 1.10 must stay apart. Any number of up to 15 digits survives float64.
-    are_apart = len(texts.cast(pa.float64()).unique()) == len(texts)
+    are_apart = holds_amounts or len(texts.cast(pa.float64()).unique()) == len(texts)
     long = map(str, texts.filter(pc.match_substring_regex(texts, r".{17}|[eE]")))
-    is_exact = are_apart and all(Decimal(text) == Decimal(repr(float(text))) for text in long)
+    is_exact = are_apart and all(_is_float(Decimal(text), holds_amounts) for text in long)
     return pa.float64() if is_exact else pa.string()
+
+
+def _is_float(value: Decimal, may_be_padded: bool) -> bool:
+    """Whether a float64 prints as this: in its fewest digits, or if it `may_be_padded`, in as many as it has."""
+    if value == Decimal(repr(float(value))):
+        return True
+    return may_be_padded and value == Decimal(f"{float(value):.{len(value.as_tuple().digits)}g}")
 
 
 def _rough_type(cells: pa.ChunkedArray) -> pa.DataType:

@@ -4,7 +4,8 @@ import csv
 import itertools
 import re
 import tempfile
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterator
+from functools import partial
 
 import numpy as np
 import pyarrow as pa
@@ -22,17 +23,21 @@ _VALUE = re.compile(rf"{MISSING}|[-+]?([.,]?\d[\d.,]*(e[-+]?\d+)?|nan|inf)\]*$|\
 _HEAD_LINES = 100
 _BLOCK_BYTES = 2 << 20
 _CELL_BYTES_MAX = 16 << 20
+#: Two stray quotes make one valid cell of the rows between them. For each set of columns in which such a row would
+#: have values, this has the first and the last line of a record that may hide one.
+HiddenRows = dict[frozenset[int], tuple[int, int]]
 
 
-def split(path: str, lines: Iterator[str]) -> tuple[str, pa.Table, pa.ChunkedArray]:
-    """The separator, the trimmed cells under their names, and the line of each row. An empty cell is null.
+def split(path: str, lines: Iterator[str]) -> tuple[str, pa.Table, pa.ChunkedArray, HiddenRows]:
+    """The separator, the trimmed cells under their names, the line of each row, and the rows that quotes may hide.
 
-    The cells are mapped from a temporary file, so they need not fit in memory.
+    An empty cell is null. The cells are mapped from a temporary file, so they need not fit in memory.
     """
     csv.field_size_limit(max(csv.field_size_limit(), _CELL_BYTES_MAX))
     head = list(itertools.islice(lines, _HEAD_LINES))
     skipped, separator = _find_header(head)
-    records = _records(path, itertools.chain(head[skipped:], lines), separator, skipped)
+    hidden: HiddenRows = {}
+    records = _records(path, itertools.chain(head[skipped:], lines), separator, skipped, hidden)
     names = [name.strip() for name in next(records, (0, []))[1]]
     if all(_VALUE.match(name) for name in names if name):
         raise InputError(f"{path} has no names in its first line; begin it with a name for each column")
@@ -66,7 +71,7 @@ def split(path: str, lines: Iterator[str]) -> tuple[str, pa.Table, pa.ChunkedArr
             table = pa.ipc.open_stream(mapped).read_all()
     if not any(names[1:]) and any(cells.null_count < len(cells) for cells in table.columns[2:]):
         raise InputError(f"{path} has one name over several columns; remove any title, and name each column")
-    return separator, table.remove_column(0), table[0]
+    return separator, table.remove_column(0), table[0], hidden
 
 
 def _find_header(head: list[str]) -> tuple[int, str]:
@@ -85,38 +90,68 @@ def _find_header(head: list[str]) -> tuple[int, str]:
 
 
 def _records(
-    path: str, lines: Iterable[str], separator: str, skipped: int
+    path: str, lines: Iterator[str], separator: str, skipped: int, hidden: HiddenRows
 ) -> Iterator[tuple[int, list[str]]]:
-    """The cells of each record, after the number of its first line. Raises `InputError` for a stray quote."""
-    # Two forms that a strict reader refuses have only one meaning: `"Al" ` is Al, and `"Big" Al` is just that.
-    padded = re.compile(rf'(?<!")" +(?=[{separator}\r\n]|$)')
-    literal = re.compile(rf'(?<![^{separator}])"[^"{separator}]+"[^"{separator}\r\n][^{separator}\r\n]*')
-    quoted, last = lambda cell: '"' + cell[0].replace('"', '""') + '"', ""
+    """The cells of each record, after the number of its first line. Adds to `hidden`, and refuses an open quote."""
+    taken: list[str] = []
 
-    def mended() -> Iterator[str]:
-        nonlocal last
-        for last in lines:
-            yield literal.sub(quoted, padded.sub('"', last)) if '" ' in last else last
+    def noted() -> Iterator[str]:
+        for line in lines:
+            taken.append(line)
+            yield line
 
-    def values_among(cells: list[str]) -> list[bool]:
-        return [bool(_VALUE.match(cell.strip())) for cell in cells]
+    read = partial(csv.reader, delimiter=separator, skipinitialspace=True, strict=True)
+    reader, number = read(source := noted()), skipped + 1
+    while True:
+        try:
+            row = next(reader, None)
+        except csv.Error:
+            try:
+                row = next(read(_mended(line, separator) for line in itertools.chain(taken[:], source)))
+            except csv.Error as error:
+                raise stray_quote(path, number, str(error)) from None
+        if row is None:
+            return
+        if len(taken) > 1:
+            for places in _hidden_values(row, separator):
+                hidden.setdefault(places, (number, number + len(taken) - 1))
+        yield number, row
+        number += len(taken)
+        taken.clear()
 
-    reader = csv.reader(mended(), delimiter=separator, skipinitialspace=True, strict=True)
-    number = skipped + 1
-    try:
-        for row in reader:
-            end = skipped + reader.line_num
-            # Two stray quotes make one cell of the rows between them. Its last line then has the form of a whole row.
-            if (
-                end > number
-                and any(form := values_among(row))
-                and form == values_among(last.split(separator))
-            ):
-                raise csv.Error(f"it takes in the rows up to line {end}")
-            yield number, row
-            number = end + 1
-    except csv.Error as error:
-        raise InputError(
-            f"{path}: line {number} opens a quote that does not end with its cell ({error}); "
-            "put the whole cell in quotes, and double those inside it"
-        ) from None
+
+def _mended(line: str, separator: str) -> str:
+    r"""Respells three forms that a strict reader refuses, and that have one meaning: `"\"Al\""`, `"Al" ` and `"Big" Al`."""
+    # Each pattern begins with its quote, since one that begins by looking behind is tried at every character.
+    opening, end = f'"(?<![^{separator}]")', rf"(?=[{separator}\r\n]|$)"
+    line = re.sub(
+        rf'{opening}[^"\\]*(\\.[^"\\]*)+"{end}', lambda cell: cell[0][:-1].replace(r"\"", '""') + '"', line
+    )
+    line = re.sub(f'"(?<!"") +{end}', '"', line)
+    literal = rf'{opening}[^"{separator}]+"[^"{separator}\r\n][^{separator}\r\n]*'
+    return re.sub(literal, lambda cell: '"' + cell[0].replace('"', '""') + '"', line)
+
+
+def _hidden_values(row: list[str], separator: str) -> Iterator[frozenset[int]]:
+    """Reads the lines inside each cell as rows. Gives the other columns in which each has a value or a gap."""
+    for place, cell in enumerate(row):
+        if separator not in cell or not ("\n" in cell or "\r" in cell):
+            continue
+        first, *middle, last = (line.split(separator) for line in cell.replace("\r", "\n").split("\n"))
+        # The first line would be the end of one row, and the last the start of another.
+        ends = [
+            *enumerate(last[:-1][:place]),
+            *zip(range(len(row) - 1, place, -1), first[:0:-1], strict=False),
+        ]
+        for cells in ends, *(enumerate(line) for line in middle if len(line) == len(row)):
+            others = {at: text.strip() for at, text in cells if at != place}
+            if any(map(_VALUE.match, others.values())):
+                yield frozenset(at for at, text in others.items() if not text or _VALUE.match(text))
+
+
+def stray_quote(path: str, line: int, sign: str) -> InputError:
+    """The refusal of a quote on this line, which `sign` shows to be stray."""
+    return InputError(
+        f"{path}: line {line} opens a quote that does not end with its cell ({sign}); "
+        "put the whole cell in quotes, and double those inside it"
+    )

@@ -43,7 +43,9 @@ def of_columns(source: Any) -> "pa.Table":
     """The values to keep beside a matrix: a table, a mapping of columns, or a series with a name."""
     if isinstance(source, Mapping):
         return _table(source.items(), lambda name: True)
-    if (table := as_table(source, str(getattr(source, "name", None) or "kept"))) is None:
+    # pandas gives a frame's columns, and a series' values, as attributes too.
+    name = None if typed_columns(source) else getattr(source, "name", None)
+    if (table := as_table(source, str(name or "kept"))) is None:
         raise InputError("a matrix has no columns to name; give `keep` as a table, or a dict of arrays")
     return table
 
@@ -89,7 +91,7 @@ def typed_columns(source: Any) -> list[tuple[Any, Any]]:
         return [(field.name, field.type) for field in getattr(source, "schema", ())]
     return (
         list(zip(source.columns, getattr(source, "dtypes", ()), strict=False))
-        if hasattr(source, "columns")
+        if hasattr(source, "columns") and getattr(source, "ndim", 2) == 2
         else []
     )
 
@@ -137,6 +139,8 @@ def _table(named: Iterable[tuple[Any, Any]], is_used: Callable[[str], bool]) -> 
 def _column(name: Any, values: Any) -> "pa.Array | pa.ChunkedArray":
     import pyarrow as pa
 
+    if hasattr(values, "get_level_values"):  # An index of pandas marks its gaps as a series does.
+        values = values.to_series()
     dtype, is_pandas = getattr(values, "dtype", None), hasattr(values, "iloc")
     _refuse_objects(name, dtype)
     if hasattr(values, "__arrow_c_stream__") and not is_pandas:
@@ -148,12 +152,14 @@ def _column(name: Any, values: Any) -> "pa.Array | pa.ChunkedArray":
     refuse_masked(values, repr(name))
     try:
         if isinstance(values, np.ndarray):
-            values = np.ascontiguousarray(values, values.dtype.newbyteorder("="))
+            values = np.ascontiguousarray(
+                values, None if values.dtype.isnative else values.dtype.newbyteorder("=")
+            )
             if values.ndim == 2:
                 return pa.FixedSizeListArray.from_arrays(_column(name, values.reshape(-1)), values.shape[1])
-        if isinstance(dtype, np.dtype) and dtype.kind in "SU":  # Arrow would end each at its first zero.
-            return pa.array(values.tolist())
-        if is_pandas and hasattr(values, "sparse"):
+        if isinstance(dtype, np.dtype) and dtype.kind in "SUT":  # Arrow would end each at its first zero.
+            return pa.array(values.tolist(), from_pandas=True)
+        if is_pandas and str(dtype).startswith("Sparse"):
             values = values.sparse.to_dense()
         column = pa.array(
             values.astype("string") if str(dtype).startswith("period") else values, from_pandas=is_pandas
@@ -189,6 +195,6 @@ def _of_pandas(
         name = f"__index_level_{level}__" if label is None else str(label)
         is_row_number = label is None and type(source.index).__name__ == "RangeIndex"
         if is_used(name) and not is_row_number and name not in table.column_names:
-            arrays.append(_column(name, source.index.get_level_values(level).to_series()))
+            arrays.append(_column(name, source.index.get_level_values(level)))
             fields.append(pa.field(name, arrays[-1].type, metadata=columns.MADE_INDEX))
     return pa.table(arrays, schema=pa.schema(fields))

@@ -42,6 +42,18 @@ def test_an_export_is_verified_against_feeds_whose_types_grew(rig, tmp_path):
     rig.kestrel("verify", *feeds, tmp_path / "out")
 
 
+def test_a_datasets_amounts_may_be_spelt_in_several_ways(rig, tmp_path):
+    feeds = [tmp_path / "a.csv", tmp_path / "b.csv"]
+    feeds[0].write_text("id,x,amount\n0,0,1.50\n")
+    feeds[1].write_text(f"id,x,amount\n1,1,12.5\n2,2,12.50\n3,3,{19.99:.18e}\n")
+    for feed in feeds:
+        rig.client.ingest("spelt", feed, keep="amount")
+    amounts = rig.client.run("spelt", "spelt", 1).to_arrow()["amount"]
+    assert sorted(amounts.to_pylist()) == [1.5, 12.5, 12.5, 19.99]
+    rig.kestrel("export", "spelt", tmp_path / "out")
+    rig.kestrel("verify", *feeds, tmp_path / "out")
+
+
 @pytest.mark.xfail(strict=True, reason="a dataset's column of numbers never becomes one of text")
 @pytest.mark.parametrize("cells", [("94103", "02134"), ("1.1", "1.10")])
 def test_codes_stay_apart_though_the_first_days_looked_like_numbers(rig, tmp_path, cells):

@@ -38,14 +38,21 @@ fn end_of(chunk: &ColumnChunkMetaData) -> i64 {
     ends.fold(start.saturating_add(chunk.compressed_size()), i64::max)
 }
 
-/// Whether Arrow's schema says that some tensors are stored in another order than their own.
-///
-/// The schema is a flatbuffer, in which a tensor's parameters are plain JSON.
-pub(super) fn has_permuted_tensors(metadata: &ParquetMetaData) -> bool {
+/// Whether Arrow's schema says that the tensors in `column` are stored in another order than their own.
+pub(super) fn has_permuted_tensors(metadata: &ParquetMetaData, column: &str) -> bool {
     let mut entries = metadata.file_metadata().key_value_metadata().into_iter().flatten();
     let encoded = entries.find(|entry| entry.key == "ARROW:schema").and_then(|entry| entry.value.as_ref());
-    let schema = encoded.and_then(|text| BASE64_STANDARD.decode(text).ok()).unwrap_or_default();
-    String::from_utf8_lossy(&schema).split(r#""permutation":["#).skip(1).any(|rest| {
+    let bytes = encoded.and_then(|text| BASE64_STANDARD.decode(text).ok()).unwrap_or_default();
+    // A marker and a length come before the message.
+    let message = bytes.get(8..).and_then(|bytes| arrow_ipc::root_as_message(bytes).ok());
+    let fields = message.and_then(|message| message.header_as_schema()?.fields());
+    fields.into_iter().flatten().filter(|field| field.name() == Some(column)).any(is_permuted)
+}
+
+/// A tensor's parameters are JSON in its field's metadata.
+fn is_permuted(field: arrow_ipc::Field<'_>) -> bool {
+    let values = field.custom_metadata().into_iter().flatten().filter_map(|entry| entry.value());
+    values.filter_map(|json| json.split_once(r#""permutation":["#)).any(|(_, rest)| {
         let axes = rest.split(']').next().unwrap_or_default();
         !axes.split(',').map(|axis| axis.trim().parse::<u32>().ok()).is_sorted()
     })

@@ -116,7 +116,7 @@ impl Table {
             |leaf: usize| names != "vector" && element_of_feature(&schema.column(leaf)).is_some();
         let has_lists = is_one_column
             && !only_leaf(schema, "vector", column).is_ok_and(|leaf| leaf.is_some_and(is_feature));
-        if has_lists && footer::has_permuted_tensors(&metadata) {
+        if has_lists && footer::has_permuted_tensors(&metadata, column) {
             return Err(Problem::PermutedTensors);
         }
         let leaf = |name: &str| {

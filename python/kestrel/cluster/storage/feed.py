@@ -71,7 +71,7 @@ def ingest_feed(
 
 
 def _typed_keep(etcd: Etcd, feed: Feed) -> list[str]:
-    """The columns to keep, and any key, marked where the dataset holds them as text."""
+    """The columns to keep, and any key, marked where the dataset holds them as text or as numbers."""
     datasets.check_name("dataset", feed.dataset)
     batches = datasets.batches_so_far(etcd, feed.dataset)[0]
     types = {name: kind for batch in batches for name, kind in batch.kept.items() if kind != "null"}

@@ -156,7 +156,10 @@ def to_parquet(
             for name, own in roles.others.items():
                 numbers[name] += file.numbers(own)
         opened.append((path, file, copy, roles))
-    types = {name: lossless_type(cells, name == names[0]) for name, cells in numbers.items()}
+    types = {
+        name: lossless_type(cells, name == names[0], isinstance(name, columns.AsNumber))
+        for name, cells in numbers.items()
+    }
     types |= {name: pa.string() for name in keep if isinstance(name, columns.AsText)}
     for path, file, copy, roles in opened:
         others = {
