@@ -188,3 +188,12 @@ def test_the_file_is_named_for_its_source(scored, tmp_path):
     assert run("report", f"{scored}/", cwd=tmp_path).stdout == "wrote out.html\n"
     assert (tmp_path / "out.html").read_text().startswith("<!doctype html>")
     assert run("report", tmp_path, cwd=tmp_path).returncode == errors.NotFoundError.exit_code
+
+
+def test_a_job_that_had_scouts_gets_its_page(tmp_path, monkeypatch):
+    monkeypatch.setenv("KESTREL_SCOUTS", "1")
+    np.save(tmp_path / "in.npy", np.random.default_rng(0).standard_normal((5000, 8), np.float32))
+    assert run("knn", tmp_path / "in.npy", tmp_path / "out", "--regions=2", "--parts=4").returncode == 0
+    timeline = json.loads((tmp_path / "out/_report.json").read_text())["timeline"]
+    assert "lighten" in {span["task"]["stage"] for span in timeline}
+    assert len(view(tmp_path / "out", tmp_path)["tasks"]) == len(timeline)

@@ -21,6 +21,7 @@ THIN_LANES_HEIGHT = 480
 LABEL_GAP = 24
 LABEL_LENGTH_MAX = 13
 FAULT_KINDS_SHOWN = 3
+_HELP_COLOUR = "#9aa0a6"
 
 
 def render(report: dict) -> Markup:
@@ -55,8 +56,9 @@ def _natural(name: str) -> list:
 
 
 def _stage_colours(report: dict) -> dict[str, str]:
-    """A hue for each round, and shades of it for those of its stages that ran."""
-    ran, colours = {span["task"]["stage"] for span in report["timeline"]}, {}
+    """A hue for each round, and shades of it for those of its stages that ran. A stage of no round, such as a scout's, is grey."""
+    ran = {span["task"]["stage"] for span in report["timeline"]}
+    colours = dict.fromkeys(ran, _HELP_COLOUR)
     for each in report["rounds"]:
         stages = [stage for stage in each["stages"] if stage in ran]
         for later, stage in enumerate(reversed(stages)):
@@ -161,6 +163,8 @@ def _legend(report: dict) -> Markup:
         for each in report["rounds"]
         if (keys := [key(stage, colours[stage]) for stage in each["stages"] if stage in colours])
     ]
+    if _HELP_COLOUR in colours.values():
+        groups.append(tag("div", key("help for another node's region", _HELP_COLOUR)))
     if report["faults"] or report["tasks_redone"]:
         keys = key("fault", style="fault"), key("lost or failed", style="lost"), key("redone", style="again")
         groups.append(tag("div", keys))
