@@ -23,6 +23,8 @@ An independent check of the readers found four flaws in the first fix:
 Counting the separators in a cell's lines would have been simpler, but would refuse addresses and prose. What remains is valid CSV that no
 rule can tell from an address: two stray quotes on neighbouring lines, where the hidden row is also cut short or has text for a feature.
 
+**What a last check found.** The repair for Spark's quotes lost rows itself. A strict reader takes the `\""` of `"Pizza 12\""` for a doubled quote, and reads on. When it failed, the record was read again from its first line, and the other lines were thrown away: 21 rows of 1,000 were left, with exit 0. Those lines now go back to the input. An address whose first line ends in a number was also refused, though it had too few separators to hide a row. `test_no_row_is_lost_below_a_cell_with_odd_quotes` has both.
+
 **Test.** `test_two_stray_quotes_hide_no_rows` in `tests/local/test_misread_input.py`, and the two tests after it;
 `test_doubtful_csv_is_refused_with_its_cause` in `tests/local/test_ordinary_input.py`.
 

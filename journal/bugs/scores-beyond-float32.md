@@ -8,6 +8,6 @@
 
 **Fix.** The engine refuses such a job, so every way in does. The default score is a rank, so it is not refused at the upper end: points beyond the largest float share the first rank and are all listed first. A refusal there would let one row stop 30 nights.
 
-**Test.** `test_scores_that_float32_would_change_are_refused` in `tests/local/test_scores.py`. Two older tests asked for scores that are now refused, and use 8e37 and 1e-36.
+**Test.** `test_scores_that_float32_would_change_are_refused` in `tests/local/test_scores.py`. Two older tests asked for scores that are now refused, and use 8e37 and 1e-36. A third, `any_cluster_gets_the_answer_of_one_region`, takes the default score in place of `lof` where it draws such points.
 
 **Cost.** One more pass over each region's k-distances, under `lof` and `k-distance`.

@@ -136,6 +136,7 @@ def test_json_is_passed_over_only_if_it_holds_no_rows(tmp_path):
             *texts,
             json.dumps({"corrects": "day.parquet", "rows": late.to_dict("records")}),
             late.iloc[0].to_json(),
+            '{"a": {"0": 0.5}, "b": {"0": 1}}',
         ]:
             (tmp_path / "other.json").write_text(text)
             assert_refused([tmp_path], "other.json may hold rows")
@@ -144,7 +145,7 @@ def test_json_is_passed_over_only_if_it_holds_no_rows(tmp_path):
         {name: {"mean": 0.5, "std": 2} for name in "xyz"},
         {"fields": [{"id": 1, "name": "x"}, {"id": 2, "name": "y"}], "counts": {"0": 49, "1": 1}},
         {"metrics": [{"name": "auc", "value": 0.93}], "percentiles": {"50": 1.2, "99": 8.1}},
-        {"files": [{"path": "day.parquet", "size": 1}, {"path": "README", "size": 2}]},
+        {"files": [{"path": "day.parquet", "size": 1, "at": "01:02:03.456"}, {"path": "README", "size": 2}]},
     ):
         (tmp_path / "other.json").write_text(json.dumps(notes))
         assert_reads(tmp_path, range(60), vector_column="x,y,z")

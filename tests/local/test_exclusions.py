@@ -87,6 +87,7 @@ def test_every_card_of_a_file_is_left_out(left_out, column, text):
         "NAME,shop\n#1,a\nwhy,NAME\nlost,#2\n",
         "NAME,why\n#1,lost\n#2;stolen\n",
         "NAME\n#1\n#2    stolen\n",
+        'NAME,why\n"#1,stolen"\n',
     ],
 )
 def test_a_file_whose_cards_are_in_doubt_is_refused(left_out, column, text):

@@ -297,3 +297,11 @@ def test_what_a_result_keeps_is_no_feature_when_new_points_are_scored():
 def test_a_last_row_of_missing_values_is_not_passed_over():
     with pytest.raises(InputError, match="line 4"):
         kestrel.knn(written("x,y\n1,2\n3,4\n,\n"))
+
+
+@pytest.mark.parametrize("cell", [r'"Pizza 12\""', '""  ', '"Via Roma, 12\n00184 Roma"'])
+@pytest.mark.parametrize("every", [7, 100])
+def test_no_row_is_lost_below_a_cell_with_odd_quotes(tmp_path, cell, every):
+    lines = [f"{row},{cell if row % every == 3 else 'Shop'},{row}.5" for row in range(50)]
+    (path := tmp_path / "feed.csv").write_text("\n".join(["id,shop,x", *lines]))
+    assert kestrel.knn(path, vector_column=["x"]).ids.tolist() == list(range(50))

@@ -94,20 +94,25 @@ def _records(
 ) -> Iterator[tuple[int, list[str]]]:
     """The cells of each record, after the number of its first line. Adds to `hidden`, and refuses an open quote."""
     taken: list[str] = []
+    unread: list[str] = []  # The next line is the last.
 
     def noted() -> Iterator[str]:
-        for line in lines:
+        while (line := unread.pop() if unread else next(lines, None)) is not None:
             taken.append(line)
             yield line
 
     read = partial(csv.reader, delimiter=separator, skipinitialspace=True, strict=True)
-    reader, number = read(source := noted()), skipped + 1
+    reader, number = read(noted()), skipped + 1
     while True:
         try:
             row = next(reader, None)
         except csv.Error:
+            # The record is read again, and may then end sooner, so all the lines that it took go back.
+            unread.extend(reversed(taken))
+            taken.clear()
+            reader = read(noted())
             try:
-                row = next(read(_mended(line, separator) for line in itertools.chain(taken[:], source)))
+                row = next(read(_mended(line, separator) for line in noted()))
             except csv.Error as error:
                 raise stray_quote(path, number, str(error)) from None
         if row is None:
@@ -127,7 +132,7 @@ def _mended(line: str, separator: str) -> str:
     line = re.sub(
         rf'{opening}[^"\\]*(\\.[^"\\]*)+"{end}', lambda cell: cell[0][:-1].replace(r"\"", '""') + '"', line
     )
-    line = re.sub(f'"(?<!"") +{end}', '"', line)
+    line = re.sub(f'({opening}[^"]*(?:""[^"]*)*"|"(?<!"")) +{end}', r"\1", line)
     literal = rf'{opening}[^"{separator}]+"[^"{separator}\r\n][^{separator}\r\n]*'
     return re.sub(literal, lambda cell: '"' + cell[0].replace('"', '""') + '"', line)
 
@@ -143,6 +148,8 @@ def _hidden_values(row: list[str], separator: str) -> Iterator[frozenset[int]]:
             *enumerate(last[:-1][:place]),
             *zip(range(len(row) - 1, place, -1), first[:0:-1], strict=False),
         ]
+        if len(last) <= place or len(first) < len(row) - place:
+            ends = []
         for cells in ends, *(enumerate(line) for line in middle if len(line) == len(row)):
             others = {at: text.strip() for at, text in cells if at != place}
             if any(map(_VALUE.match, others.values())):

@@ -200,7 +200,8 @@ def _cell(row: list[str], header: _Header, path: str, column: str, quoted: set[s
     is_run_on = re.search(rf"\d{re.escape(column)}\Z", cell, re.IGNORECASE)
     fields = re.split(rf"[{_SEPARATORS[1:]}]|  +", cell)
     has_columns = _LIKE_JSON.match(cell) or (len(fields) > 1 and any(map(_LIKE_A_CARD.fullmatch, fields)))
-    is_misread = len(row) == 1 and cell not in quoted and (is_run_on or has_columns)
+    is_whole_row = len(header.names) > 1 and re.search(f"[{_SEPARATORS}]", cell)
+    is_misread = len(row) == 1 and (is_whole_row or (cell not in quoted and (is_run_on or has_columns)))
     if is_misread or len(row) <= header.place or "".join(row[len(header.names) :]).strip():
         raise InputError(
             f"{path} has the row {row!r}, which does not fit its header, or is not one value; save it as CSV, with such a value in quotes"

@@ -29,13 +29,18 @@ fn shards(random: &mut Random) -> Vec<Points> {
 fn check(seed: u64) {
     let random = &mut Random(seed);
     let shards = shards(random);
+    // A lof is refused if float32 cannot hold it, and it can be 1e10 times a distance.
+    let is_huge = |shard: &Points| {
+        (0..shard.ids.len()).flat_map(|row| shard.vector(row)).any(|value| value.abs() > 1e27)
+    };
+    let lof = if shards.iter().any(is_huge) { Scoring::Combined } else { Scoring::Lof };
     let cluster = JobSpec {
         workers: pick(random, &[1, 2, 3, 8, 1000]),
         worker_memory_bytes: pick(random, &[4 << 20, 32 << 20, 1 << 32]),
         max_replication: pick(random, &[None, Some(1.0), Some(2.0)]),
         deadline_seconds: pick(random, &[None, None, Some(0.001)]),
         parts: pick(random, &[None, None, Some(4)]),
-        scores: pick(random, &[None, Some(Scoring::Combined), Some(Scoring::Lof)]),
+        scores: pick(random, &[None, Some(Scoring::Combined), Some(lof)]),
         ..spec(pick(random, &[1, 5, 20, 70]), pick(random, &[None, None, None, Some(40)]))
     };
     let (whole, job) = (Job::run(shards.clone(), spec(cluster.k, Some(1))), Job::run(shards, cluster));

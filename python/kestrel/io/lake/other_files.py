@@ -1,5 +1,6 @@
 """Judges the files of an input's folder that are not named as Parquet or as a matrix."""
 
+import collections
 import os
 import re
 from collections.abc import Sequence
@@ -25,12 +26,10 @@ _LIKE_ROWS = re.compile(
     re.MULTILINE | re.VERBOSE,
 )
 _TEXT_BYTES_MAX = 64 << 10
-_LIKE_RECORDS = re.compile(
-    rb"""  (?:\[|"\d+"\s*:)\s*\{ (?:[^{}:]*:)+? \s*-?\d (?:[^{}:]*:)+? \s*-?\d+\.\d  # A row with a number and a fraction.
-         | \{\s*("\d+")\s*:\s*-?\d [^{}]*\} [^{}]*\{\s*\1\s*:\s*-?\d+\.\d              # Two columns, by the rows' numbers.
-    """,
-    re.VERBOSE,
-)
+#: A record in a list, or under a row's number.
+_RECORD = re.compile(rb'(?:\[|"\d+"\s*:)\s*\{([^{}]*)')
+#: A key, and any fraction of its number.
+_NUMBER = re.compile(rb'"([^"]*)"\s*:\s*-?\d+(\.\d)?')
 #: A key of JSON that holds a number, a list, or numbers by row. Statistics of a column are none of those.
 _KEY_OF_VALUES = re.compile(
     rb'"([^"]*)"\s*:(?=\s*(?:\{\s*"(?!mean|min|max|std|count)[^"]*"\s*:\s*)?(?:\[|"?-?\d))'
@@ -58,7 +57,14 @@ def _has_records(text: bytes, inputs: Sequence[store.Object]) -> bool:
     """However JSON nests a table of the same rows, it has values under the names of their columns."""
     keys = {key.decode(errors="replace").casefold() for key in _KEY_OF_VALUES.findall(text)}
     columns = _columns(inputs) if keys else set()
-    return bool(_LIKE_RECORDS.search(text)) or len(columns & keys) >= (1 if len(columns) == 1 else 2)
+    # Under other names, it has rows of several numbers, of which one is a fraction.
+    by_row = collections.defaultdict(list)
+    for key, fraction in _NUMBER.findall(text):
+        if key.isdigit():
+            by_row[key].append(fraction)
+    records = [[fraction for _, fraction in _NUMBER.findall(each)] for each in _RECORD.findall(text)]
+    has_rows = any(len(row) > 1 and any(row) for row in [*records, *by_row.values()])
+    return has_rows or len(columns & keys) >= (1 if len(columns) == 1 else 2)
 
 
 def _columns(inputs: Sequence[store.Object]) -> set[str]:
