@@ -7,6 +7,54 @@ Earlier bugs share two entries: [those that the first fault tests found](first-f
 
 ## Wrong answers
 
+- [Adoption took what an ingest refuses, and refused what it takes](adoption-had-its-own-rules.md)
+- [Adopted batches lost their order](adoption-lost-the-order.md)
+- [`adopt --all` committed a cancelled job, or a deleted result](adoption-revived-removed-results.md)
+- [A change to an input in a bucket went unseen](change-in-a-bucket-unseen.md)
+- [A column called `None` became the ids](column-called-none.md)
+- [A change to a CSV or Arrow file through a memory map went unseen](converted-file-changed-through-a-map.md)
+- [A CSV's decimal mark was guessed from the wrong evidence](csv-decimal-marks.md)
+- [Kept values of a CSV were rounded or merged](csv-kept-values-changed.md)
+- [An open quote in a CSV swallowed the rows below it](csv-open-quote.md)
+- [Rows of a CSV were dropped, and the rest renumbered](csv-rows-renumbered.md)
+- [A kept decimal was rounded, and lossless casts were refused](decimal-rounded-to-float32.md)
+- [A Delta log that had lost its beginning was read from its middle](delta-log-without-a-beginning.md)
+- [A Delta table was read by another table's log](delta-path-as-a-url.md)
+- [A feed that had been emptied passed for one without rows](emptied-feed-passed.md)
+- [Frozen cards were listed again](exclusions-passed-over.md)
+- [Named features were taken by position](features-by-position.md)
+- [A feed that Spark was still committing was read in part](feed-still-being-committed.md)
+- [A group's width depended on its lowest id](group-width-by-lowest-id.md)
+- [Ids in folders' names were replaced, and a linked CSV was read twice](ids-in-folders-and-linked-csv.md)
+- [Arguments were ignored](ignored-arguments.md)
+- [Files that were joined or cut were read in part](joined-and-cut-files.md)
+- [Rows in a small JSON file were passed over](json-of-rows-passed-over.md)
+- [Kept values became addresses, ordinals or shorter bytes](kept-values-changed-by-conversion.md)
+- [A saved index loaded a kept column as its points](kept-vector-in-an-index.md)
+- [Text in a column called `ID` was thrown away](key-called-ID-was-thrown-away.md)
+- [Rows counted twice if two batches had other kinds of id](kinds-of-id-were-mixed.md)
+- [A late or mended feed lost to the next day's replay of it](late-feed-counted-as-newer.md)
+- [A deleted job came back when a stuck disk recovered](late-submission-revived-a-job.md)
+- [A catalog that was restored on one host of three answered beside the old one](lone-restored-member-answered.md)
+- [The cards of a missed night were never listed](missed-night-was-never-listed.md)
+- [A merchant's name reached a spreadsheet as a formula](name-became-a-formula.md)
+- [The first batch with named features was taken in any order](names-given-by-the-next-batch.md)
+- [`--new-since` compared with the wrong day, or compared the numbers of rows](new-since-compared-the-wrong-things.md)
+- [`orphans copy` changed negative ids, and could not be ingested](orphans-copy-was-raw.md)
+- [A restore of the user's own etcd let a cancelled job commit](own-etcd-restore-undid-a-cancellation.md)
+- [The permutation of a tensor was ignored](permuted-tensors.md)
+- [The outliers of queries stopped at the number of points](queries-ranking-stopped-short.md)
+- [`--reject-to` stored rows without a key](rejects-without-a-key.md)
+- [Rows with names were searched with their ids, and a series lost its index](rows-with-names-as-matrices.md)
+- [A folder without ids counted twice once it had gained a file](rows-without-ids-sent-twice.md)
+- [`score` took other vectors for those of the job](score-took-other-vectors.md)
+- [Scores were wrong at both ends of float32's range](scores-beyond-float32.md)
+- [Shares of an export overlapped if the result was made again between them](shares-overlapped-after-a-remake.md)
+- [A stale hint chose an Iceberg table's snapshot](stale-iceberg-hint.md)
+- [A table below a name with an underscore was read as plain files](table-below-an-underscore.md)
+- [NumPy rounded wide integers, and bared masked values](values-changed-by-numpy.md)
+- [Values in another form left nothing out](values-that-matched-nothing.md)
+- [A glob was matched beside the working folder](working-folder-as-a-pattern.md)
 - [Members that were only cut off went on with the old catalog](cut-off-members-acknowledge.md)
 - [A retry answered from a batch that had been dropped](retry-answered-from-a-dropped-batch.md)
 - [One member of the user's etcd was believed if few were listed](one-listed-member-believed.md)
@@ -79,6 +127,26 @@ Earlier bugs share two entries: [those that the first fault tests found](first-f
 
 ## Lost data
 
+- [Adoption dropped a live batch that lay on added hosts](adoption-overlooked-added-hosts.md)
+- [`--afresh` deleted a result before its successor existed](afresh-deleted-first.md)
+- [`backup` copied a damaged member of etcd over the last good backup](backup-of-a-damaged-member.md)
+- [Both copies lay in one rack while the hosts' files differed](both-copies-in-one-rack.md)
+- [A job committed with two copies after the cluster had begun to ask for three](commit-by-an-old-rule.md)
+- [A table that lacked a file was ingested as an empty feed](damaged-table-taken-for-empty.md)
+- [Ids from 0 were acknowledged, and never stored](ids-from-zero-passed-for-a-repeat.md)
+- [`--if-changed` acknowledged what was not stored](if-changed-skipped-too-much.md)
+- [Restoring a newer backup deleted an acknowledged batch](ingest-into-a-revived-folder.md)
+- [Hosts with notice took the last copies with them](last-copies-left-with-their-hosts.md)
+- [An old `drain --undo` undid a later drain](late-undo-of-a-drain.md)
+- [A mistyped day deleted every batch and result](mistyped-day-expired-everything.md)
+- [Another job replaced a result whose files were all there](recompressed-result-replaced.md)
+- [A refused ingest erased the list of rejects](refused-ingest-erased-rejects.md)
+- [The rerun of an earlier day searched later days too](rerun-searched-later-days.md)
+- [A restore forgot the hosts that were added since its backup](restore-forgot-added-hosts.md)
+- [A restore locked out the nodes of a catalog that had been founded anew](restore-locked-out-newer-nodes.md)
+- [`run` exited with 0 over a result that could not be read](run-vouched-by-the-catalog.md)
+- [Two catalogs both acknowledged after `add-host`](two-catalogs-after-add-host.md)
+- [A copy whose footer could not be read was never replaced](unreadable-copy-kept-its-name.md)
 - [`status` counted the copies of a host that had just been lost](status-trusted-a-lease.md)
 - [`status` counted files that had gone from under a running node](status-counted-vanished-files.md)
 - [The scrub read the page cache, and never saw a disk decay](scrub-read-the-cache.md)
@@ -175,6 +243,18 @@ Earlier bugs share two entries: [those that the first fault tests found](first-f
 
 ## Hangs, outages, crashes and false refusals
 
+- [A forked child hung on a bucket, and could crash its parent](forked-child-on-a-bucket.md)
+- [A fourth host woke the doubt of an old restore](fourth-host-woke-an-old-doubt.md)
+- [A job never heard that a drain was undone](job-missed-an-undone-drain.md)
+- [`verify` and `score` refused a right result for its kept columns](kept-columns-in-verify-and-score.md)
+- [A list that was saved in a result's folder damaged the result](list-saved-among-the-rows.md)
+- [An empty marker kept a result in a bucket from being mended](marker-stopped-the-mending.md)
+- [A short outage, or a setting, was blamed on a Delta table](outage-blamed-a-table.md)
+- [A job on Ray waited for ever, or was ended by Ray](ray-calls-without-a-deadline.md)
+- [A remake ignored its priority, and its commit told readers that the result was deleted](remake-was-a-job-apart.md)
+- [The report of a job that had scouts crashed, and failed the night](report-of-a-job-with-scouts.md)
+- [Restores in the same second waited for each other](restores-in-one-second.md)
+- [Slices that were sent together mixed their types, or waited for each other](slices-raced-past-the-checks.md)
 - [A member of etcd could move to a host that the others did not know](appended-hosts-and-etcd.md)
 - [A backup that was taken under an alarm could not be restored](backup-under-an-alarm.md)
 - [A member of etcd that was seen to differ went on for minutes](damaged-member-found-late.md)

@@ -100,6 +100,11 @@ Each entry records one decision: the problem, the options with their numbers, th
 | [bucket-commit](bucket-commit.md) | What if files are removed under a commit, or an upload never returns? | A manifest counts only while its files are there, and it is the one commit to a bucket. Slow uploads are raced. | Yes. |
 | [commit-marker](commit-marker.md) | How can a sweeper be paused, and files be removed, without a loss? | A manifest counts only while its run's marker is there, so that marker stays. | Yes. |
 | [one-core-control-hosts](one-core-control-hosts.md) | How can hosts of one core carry etcd and Ray's head for 400 machines? | Polls and timeouts are stretched with the cluster's size, by up to six times. | Yes. |
+| [topology](topology.md) | Who says which hosts, racks and copies a cluster has? | One record, and no host's own file. | Yes. |
+| [copy-check](copy-check.md) | Is this file safe? | One check reads its copies back, and says yes, lost or unknown. | Yes. |
+| [one-admission](one-admission.md) | May this batch join its dataset? | One rule decides, for ingest and for adoption. | Yes. |
+| [replacing-a-result](replacing-a-result.md) | How is a committed result replaced? | By one commit, and never by deleting it first. | Yes. |
+| [a-nights-days](a-nights-days.md) | Which days may a night touch? | A window with two ends, which is checked before anything changes. | Yes. |
 
 ## Input and output
 
