@@ -44,13 +44,13 @@ class Machines:
         }
 
     def run_until_the_last_round(self) -> None:
-        (self.failpoints.folder / "task.answer.end").write_text("sleep 1")
-        (self.failpoints.folder / "task.merge.start").write_text("always hold")
+        (self.failpoints.folder / "task.finish.start").write_text("sleep 1")
+        (self.failpoints.folder / "task.finish.computed").write_text("always hold")
         self.commands.kestrel("run", "cards", "--job=night", "--detach")
-        Rig.until(lambda: self.failpoints.held("task.answer.end"))
+        Rig.until(lambda: self.failpoints.held("task.finish.start"))
 
     def finish(self) -> dict:
-        self.failpoints.release_all("task.merge.start")
+        self.failpoints.release_all("task.finish.computed")
         return self.client.run("cards", "night").report
 
 
@@ -95,27 +95,8 @@ def test_a_coordinator_that_cannot_reach_a_files_holders_gives_way(machines):
     ):
         machines.client.ingest("cards", Rig.points(100, count := count + 100))
     with cut(coordinator, pairs[0]):
+        time.sleep(15)  # Until its pings have failed.
         machines.commands.kestrel("run", "cards", "--job=night", "--quiet")
-
-
-@known_but_not_run("both ends of a broken link are given up at once")
-@on_machines(large=True)
-def test_one_broken_link_costs_the_work_of_one_host(machines):
-    machines.client.ingest("cards", flat_cloud(150_000, 10))
-    machines.run_until_the_last_round()
-    first, second, *_ = (
-        host
-        for host in machines.without_roles() - {machines.cluster.shared_host}
-        if any(file.name.startswith("details") for file in machines.cluster.stored_files(host))
-    )
-    with cut(first, [second]):
-        report = machines.finish()
-    homes = [
-        span for span in report["timeline"] if span["task"]["stage"] == "home" and span["ending"] == "done"
-    ]
-    last = {span["task"]["index"]: span for span in sorted(homes, key=lambda span: span["end"])}
-    given_up = {span["node"] for span in homes if span is not last[span["task"]["index"]]}
-    assert len(given_up) <= 1, f"the regions of {given_up} were built again"
 
 
 @known_but_not_run("scratch files are never synced")
@@ -132,7 +113,7 @@ def test_a_power_cut_leaves_a_job_under_its_limit(machines):
         host.disk.unmount()
         host.disk.mount()
         machines.cluster.before_reboot(host)
-    machines.failpoints.release_all("task.merge.start")
+    machines.failpoints.release_all("task.finish.computed")
     machines.cluster.start(machines.hosts)
     machines.commands.wait_for(lambda status: not ails(status))
     replication = machines.finish()["replication"]

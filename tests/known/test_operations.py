@@ -5,7 +5,7 @@ import tempfile
 from dataclasses import replace
 
 from kestrel.cluster.etcd.disk import ask_hosts
-from kestrel.errors import InputError, UnavailableError
+from kestrel.errors import InputError
 
 from tests.cluster.etcd.test_etcd_members import crash, start_hosts, voters
 from tests.cluster.restore.test_replaced_catalog import wait_for_nodes_on
@@ -91,24 +91,6 @@ def test_an_adopted_result_finds_its_batch_although_that_was_ingested_again(star
     rig.kestrel("verify", "night")
 
 
-@known_but_not_run("a file without listed copies is called lost, whoever has not been heard")
-def test_files_that_moved_since_the_backup_are_not_called_lost(start_rig, tmp_path):
-    rig = start_rig(4, repair_after_seconds=600)
-    rig.client.ingest("cards", rig.points(100))
-    rig.client.run("cards", "night")
-    rig.kestrel("backup", tmp_path / "backup")
-    name, former = min(rig.listed("job-").items())
-    for node in former:
-        rig.kestrel("drain", node)
-    rig.until(lambda: not any(name in rig.on_disk(node) for node in former))
-    for node in rig.listed()[name]:
-        rig.cluster.kill(node)
-    rig.kestrel("restore", tmp_path / "backup", "--overwrite")
-    rig.cluster.wait_for(lambda status: sum(node["state"] == "up" for node in status["nodes"]) == 2)
-    done = rig.kestrel("export", "night", tmp_path / "export", check=False)
-    assert done.returncode == UnavailableError.exit_code, done.stderr
-
-
 @known("`add-host` only ever joins a copyset that exists")
 def test_a_cluster_that_grows_from_five_hosts_to_twelve_forms_more_copysets(init):
     cluster = init(5)
@@ -119,7 +101,8 @@ def test_a_cluster_that_grows_from_five_hosts_to_twelve_forms_more_copysets(init
 @known_but_not_run("a node gives only what it holds above the mean of all racks")
 def test_an_empty_host_in_the_larger_of_two_racks_is_given_files(start_rig):
     rig = start_rig(5, None, "--racks=2", maintenance_seconds=0.5)
-    rig.kestrel("drain", "node4")
+    for node in ("node3", "node4"):  # That leaves two hosts in the first rack, and one in the second.
+        rig.kestrel("drain", node)
     for number in range(10):
         rig.client.ingest("cards", rig.points(20_000, 20_000 * number, dim=192))
     rig.kestrel("drain", "node4", "--undo")

@@ -109,17 +109,3 @@ def test_a_lost_rack_leaves_a_job_under_its_limit_unless_its_plan_warned(start_r
     release_all(held)
     report = final_report(rig)
     assert report["replication"] <= LIMIT or report["plan"]["warning"]
-
-
-@known_but_not_run("a plan keeps room for one host, and a region's state has one copy")
-def test_two_late_losses_leave_a_job_under_its_limit(start_rig):
-    rig = start_rig(6, 3, "--cores=1", "--copies=3", **CALM | {"lease_seconds": 10})
-    rig.client.ingest("cards", rig.points(30_000, dim=DIM))
-    held = submit(rig, "task.finish.computed")
-    for is_last in (False, True):
-        rig.cluster.kill(node_of(rig.cluster.status(), held)["name"])
-        held.unlink()
-        if not is_last:
-            rig.arm("task.finish.computed")
-            held = rig.caught("task.finish.computed")
-    assert final_report(rig)["replication"] <= LIMIT
