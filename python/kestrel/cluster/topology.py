@@ -123,13 +123,24 @@ class Topology:
         edits = {
             name: rack
             for name, rack in now.racks.items()
-            if name in racks and before.get(name) == racks[name]
+            if name in racks and racks[name] in (before.get(name), rack)
         }
         if is_news or _is_renaming(racks, edits):
             racks = _overruled(racks, edits)
-        placed = [name for name in now.racks if not racks.get(name)]
-        placed += [host] if before.get(host) != now.racks[host] else []
-        return racks | {name: _in_recorded_names(name, now.racks, racks) for name in placed}
+        placed = [
+            name for name in now.racks if not racks.get(name) or (name == host and not before.get(host))
+        ]
+        racks = racks | {name: _in_recorded_names(name, now.racks, racks) for name in placed}
+        if before.get(host) in (None, "", own := now.racks[host]):
+            return racks
+        # A host that has moved is where its file says. If that has another name for a whole rack, the rack takes it.
+        mates = {racks[name] for name, rack in now.racks.items() if rack == own and name != host}
+        aliases = (
+            mates
+            - {racks[name] for name, rack in now.racks.items() if rack != own}
+            - {*now.racks.values(), ""}
+        )
+        return {name: own if name == host or rack in aliases else rack for name, rack in racks.items()}
 
     def merged(self, other: Topology) -> Topology:
         """With all that `other` has and this one lacks, as it does after a restore. The later version has the last word."""
@@ -179,7 +190,8 @@ def _overruled(old: Mapping[str, str], new: Mapping[str, str]) -> dict[str, str]
 
     def renamed(rack: str) -> str:
         names = successors[rack]
-        if not rack or not names or rack in names:
+        # Hosts that go to a rack which keeps its own name have moved, and say nothing of those they left.
+        if not rack or rack in names or all(name in successors[name] for name in names):
             return rack
         return min(names) if len(names) == 1 else ""
 

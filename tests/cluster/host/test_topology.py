@@ -1,5 +1,6 @@
 """Which cluster file the record of hosts, racks and copies follows, while the hosts' files differ."""
 
+import random
 from itertools import permutations
 from pathlib import Path
 
@@ -74,3 +75,18 @@ def test_no_old_file_of_another_host_undoes_a_move():
     assert racks(after(recorded, file("abcabc"), None, "h5")) == "abcbbc", "it was issued before the move"
     assert racks(after(recorded, old, moved, "h2")) == "abcbb", "it was rolled back"
     assert racks(after(recorded, file("xbcxb"), old, "h4")) == "xbcbb", "it was edited for another reason"
+    renamed = after(after(Topology(), file("abcaba")), file("xbcxbx"), file("abcaba"))
+    assert racks(after(renamed, file("abcaa"), old, "h4")) == "abcaaa", "it has the rack's old name"
+
+
+def test_the_record_equals_the_files_once_the_hosts_that_moved_have_restarted():
+    for seed in range(300):
+        draw, layouts = random.Random(seed), ["abcabc"]
+        recorded, last = after(Topology(), file(layouts[0])), [layouts[0]] * 6
+        for _ in range(5):
+            moved = "".join(draw.choice("abcd") if draw.random() < 0.4 else rack for rack in layouts[-1])
+            layouts.append(now := draw.choice([moved, moved, draw.choice(layouts)]))
+            for host in draw.sample(range(6), 6):
+                if now[host] != last[host][host] or draw.random() < 0.3:
+                    recorded, last[host] = after(recorded, file(now), file(last[host]), f"h{host}"), now
+            assert racks(recorded) == now, (seed, layouts)
