@@ -1,0 +1,107 @@
+# Checks of the fixes for losses and wrong answers
+
+Independent checks of `91b70f1` wrote 24 scripts that show a loss, and 50 that show a wrong answer. All 74 passed on `ebf226a2`. After the later changes to racks, the three on racks were run again.
+The control of one, on a dataset without names, can no longer be staged: the right order of columns needs `--by-position` too.
+The scripts for hangs, replication and other promises were not all run. [The known issues](../../docs/known-issues.md) list what is open.
+
+## The checks
+
+Each was made by a model that had not written the code, on real processes. None found a wrong list from the search.
+
+| Of | Found | Under faults |
+|---|---|---|
+| `91b70f1`: the core | 2 losses, 2 wrong answers, 2 others | 73 faults and 236 jobs broke no promise. |
+| `91b70f1`: clients and connectors | 1 loss, 7 wrong answers, 2 others | 362 reads and 17 jobs were right under 9 faults, as were 12 jobs on Ray. |
+| `91b70f1`: the operator's tools | 3 losses, 2 wrong answers, 3 others | 103 random actions of an operator broke nothing. |
+| The fixes to locations, exclusions and scores | 5 wrong answers, 4 false refusals | |
+| The fixes to admission, replacement and the nightly script | 1 loss, 3 wrong answers, 3 false refusals | 5 faults and 23 jobs broke nothing. |
+| The record of hosts, and notice | 3 losses, 1 outage, all made by the fixes | A rolling upgrade from `91b70f1` under load kept 22 batches, and 12 jobs were right. |
+| The fixes to the readers | 1 wrong answer, 10 regressions | |
+| The second fixes to the cluster | 2 losses that the fixes made, 1 wrong answer | 22 faults and 84 jobs broke nothing. |
+| The second fixes to the readers | 3 wrong answers, 3 false refusals | |
+
+All are mended, but for the wrong answer of the last row but one: a grown feed without ids. A group's width was settled by its definition.
+The last fixes to racks and to quotes in CSV, and that to the report, have had no independent check.
+
+**What this teaches.** Every check of a fix found a bug that the fix had made. The same two kinds came back each time: guessing which of two `cluster.toml` is the newer, and guessing what a line of text means.
+A test of random histories settled the moves between racks in minutes, where two rounds of examples had not. It does not yet draw outdated files, which is where to look next.
+The readers of input were meant not to grow, and went from 1,760 lines of Python to about 2,300.
+
+## What the fixes cost
+
+Converting a CSV takes up to twice as long, and 2.7 times if every row has odd quotes. Each bug's entry has its other costs.
+
+## Older tests that changed
+
+Readers who had not made the changes found those for repair, restores, etcd and the fault check as strict as before. Three tests of extreme scores have milder input, since the old input is now refused, and one matches a shorter message.
+A test of lists of cards sets titles aside. Tests that asserted a mended behaviour now assert its refusal. The new seed of the fault check has its operator write hosts off when a lost rack puts the cluster in doubt.
+
+## Leads that nobody followed
+
+Most come from reading, and were not staged.
+
+### Hosts, racks and restores
+
+- The ring of liveness probes and the coordinator's standby (`jobs/standby.py`) still go by the host's file, so an added host's death is noticed only by its lease.
+- Orphans are not handed over on notice (a stated exception of P75).
+- The guards against late writes in `etcd write-off`, a node's join and the opening of an upload have no test of their own. Nor has the order in which a host with notice takes its files (a silent partner's first).
+- docs/recovery.md has `adopt` first and "drop again" second. For a batch that was dropped and ingested again unchanged, `adopt` calls the new one a second copy, so that drop should silently take both (`twins.note_whole`).
+- `orphans copy` seems to lose the features' names and the metric.
+- `etcd replace` that is interrupted, and repeated with another NEW, may never remove OLD.
+- A node that starts with its disk unmounted clears its `unheard` mark.
+- `restore HOST_DIR/etcd/data` pauses the member, and the supervisor restarts one that is paused for 10 s, perhaps while a large database is being read.
+- `up DIR --set copies=3` on an existing cluster seems to be ignored. `add-host` ignores nodes' folders that were edited by hand.
+- A drained host that was taken out of cluster.toml stays in the topology, so every later restore needs `orphans write-off` for it.
+- `is_cluster_stopping` counts every undrained host that there ever was. After much turnover, notice would wait for no job.
+- A host rebuilt with an empty disk back into an earlier rack has a digest in `taken`, and is ignored.
+- `Topology.merged` drops `taken` when versions tie after a restore, and keeps the backup's address for a host that has moved.
+- Hosts stopped in turn now copy all data towards the last ones, which hold etcd. Their disks could fill.
+- Squares: each change of the topology has every node read it through etcd's log and sync it (hosts added one by one);
+  each leaver lists all manifests in each pass. Neither was measured.
+- `backup` needs a direct line to two members, and any one garbled record stops it.
+- The first host back after a power cut sees nobody `running`, so one rackless file wipes the racks. The next file fills them in, even an old one.
+- A rolled-back file that the record never saw (from before an upgrade) is news, and moves other hosts.
+- One rolled-back file sets the record's `copies` to 2; only running hosts' announcements then keep three.
+- A restore cannot wait for an added host that is off, if every disk that knew of it is gone and no file names it.
+
+### Batches, jobs and the night
+
+- A wholly empty local folder (no `_SUCCESS`, e.g. an unmounted mount point) still counts as a feed without rows.
+- An orphan without feature names is adopted by position even if the dataset was begun again with names while all its holders were down.
+- A result cannot be made again once its oldest batch has expired, although kept columns hold that batch on the disks.
+- A remake's pin, and that of a job whose `--since`/`--until` leave a batch out, names every folder (about 35 bytes each).
+- `--afresh` beside a coordinator of 91b70f1 was reasoned about (exit 8, old result stays), not run.
+- Other writes that may land late: `drain._mark` (its guard misses deletions), `Upload._note` after the seal, `twins.note_*`, `write_offs.py:116-163`, `roll_call.py:53`.
+- Two `.npy` batches without `--first-id`, with `--on-repeat first`: the second's distinct points would be left out. `run` prints no word of rows left out (seen).
+- Floats cast into decimal(9, 2), and the dataset then widened to decimal(38, 18): the same ingest would be refused as corrected (P21).
+- timestamp[us] counts as wider than [ms], so a far sentinel in an earlier batch would fail every export.
+- A repeated ingest, or an `expire`, that races another `expire` may exit with 5.
+- `have_vanished` counts a holder whose disk gives errors but which answers pings, until its probe notices (P79).
+- Each change of priority counts as a lost coordinator, and 16 with no task done would fail the job.
+- A mended feed that is ingested by hand, or a host's late slice, gets no `.unlisted` mark, so no night lists its cards.
+- `--new-since` with a whole day's slices named one by one compares only yesterday's slices of the same names.
+- One batch with a mistyped future date disables `expire`'s guard. `--jobs-before` alone has none.
+- `with_common_key` changes the input of a 91b70f1 result whose dataset has a batch that only keeps the key, so its remake may fail.
+- Adoption misses an overlap between an appended feed without ids and its dropped, revived predecessor of the same generation.
+- `adopt --all` leaves 91b70f1's slices of one day that share a second, which is most of 400.
+- A catalog that is founded anew has generation 0 and low revisions, so its batches may be adopted as older than the backup's.
+- `_see_to_result` reads `report["batch_folders"]`, where `_batches_to_remake` allows for its absence.
+- The planted bugs still apply, but were not run. The random nights never reach `--allow-empty`.
+
+### Input and questions
+
+- Boolean features are refused in files. A `Period` as the ids or a feature of a Parquet file is read as its ordinal.
+- A CSV's `Subtotal` row in the middle, or an id `NA`, is a point with that key. pandas' default header `,0,1` is refused as no names.
+- Two stray quotes on neighbouring lines still make one row if the hidden row is also cut short, or has text for a feature. That is valid CSV, which cannot be told from an address. No test.
+- Seen once by the check of the readers, and taken by 91b70f1: a last id `total`, a vector `[1,2, 3]`, and `keep={}` or a series of names beside a table are refused; kept quoted decimal commas become text; 1,200 Arrow files, or a CSV of 1,536 columns, take about twice as long; 1,200 CSV files took 387 MB for 303 under `--memory 256MB`.
+- A JSON like scikit-learn's classification_report ({"0": {"precision": 0.9, "recall": 0.8}}) refuses its folder. 91b70f1 took it.
+- 300,000 rows that all have padded quotes, Spark's quotes or line breaks take 2.6 to 2.8 times as long as on 91b70f1.
+- Spark's doubled backslash stays doubled in a kept value, and its \" in a cell of several lines is refused (both releases).
+- Kept 1.0E7 (Java's spelling), NaN or NA makes a column text (both). A dataset of numbers would presumably refuse that day.
+- A first day of whole amounts makes later fractions refused (both).
+- `verify` rejects an export after `--reject-to`, and `score --points` refuses the input of a job that left out repeats.
+- `JobResult.batches(columns=...)` drops unknown names, and `verify JOB` ignores `--k` and `--queries`.
+- `--where t=01:00` on times and `--where card!=C1,C2` match nothing. Durations cannot be ordered. A binary partition of Delta is kept as escaped text.
+- `outliers()` of queries raised another library's error with negative ids, or if k was at least the number of points.
+- A spreadsheet that splits a CSV of commas at semicolons would run the second half of `x;=1+1`.
+- A bot with at most k copies of each vector had a width of 0.00014 for 0.002.
