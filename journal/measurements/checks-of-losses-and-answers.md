@@ -29,6 +29,20 @@ The readers of input were meant not to grow, and went from 1,760 lines of Python
 
 ## What the fixes cost
 
+`bench/night.py` ran the nightly script on 30 hosts in 6 racks, on one machine of 32 cores, with 30 million of `ledger`'s points. Three hosts got notice in turn, and lost their disks.
+The two commits ran in turn, each with its own manual's script. `91b70f1` was given the fix to [the report](../bugs/report-of-a-job-with-scouts.md), without which six earlier runs had all failed.
+
+| | `91b70f1` | `0a661fb3` |
+|---|---|---|
+| The whole script, in seconds | 165.4, 134.3, 137.4 | 132.2, 147.8, 144.1 |
+| Its job | 95.5, 74.7, 83.1 | 77.9, 87.4, 81.9 |
+| A rerun of the day | 37.1, 36.6, 33.4 | 35.0, 43.6, 45.0 |
+| A host's hand-over | 1.5 to 5.1 | 2.0 to 7.7 |
+| Replication | 1.737, 1.702, 1.689 | 1.706, 1.686, 1.710 |
+
+The script's median is 5% longer, which is within the range of the earlier commit's runs. The rerun's is 19% longer, probably because it now reads the batch and the result back.
+Every run passed `verify`, redid no task, had the digest `c0f57e3a`, and listed the same cards, also on its rerun.
+
 Converting a CSV takes up to twice as long, and 2.7 times if every row has odd quotes. Each bug's entry has its other costs.
 
 ## Older tests that changed
