@@ -11,6 +11,7 @@ verified. The last line of the output is the median time, in seconds.
 
 import argparse
 import contextlib
+import glob
 import json
 import os
 import re
@@ -86,7 +87,8 @@ def kill_in_round_three(cluster: Cluster, job_id: str, client: subprocess.Popen)
             nodes = [node for node in status["nodes"] if node["name"] != coordinator]
 
     def files(node: dict, kind: str) -> list[Path]:
-        return list(Path(node["dir"]).glob(f"files/job-*/{kind}-*.arrow"))
+        found = glob.glob(f"files/job-*/{kind}-*.arrow", root_dir=node["dir"])
+        return [Path(node["dir"], name) for name in found]
 
     while client.poll() is None:
         if due.wait(0.05) or any(

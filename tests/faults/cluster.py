@@ -11,6 +11,8 @@ from collections.abc import Iterable
 from pathlib import Path
 from random import Random
 
+from tests.files import find_files
+
 from .failpoints import Failpoints
 from .machines import RACKS, SCRATCH, Host, sh
 
@@ -159,7 +161,7 @@ class Cluster:
 
     def stored_files(self, host: Host) -> list[Path]:
         """Unlike `Path.glob`, `os.walk` carries on when a folder is collected under it."""
-        walks = (step for root in host.disk.path.glob("*/files") for step in os.walk(root))
+        walks = (step for root in find_files(host.disk.path, "*/files") for step in os.walk(root))
         return sorted(Path(folder, name) for folder, _, names in walks for name in names)
 
     def holders(self) -> dict[str, set[Host]]:

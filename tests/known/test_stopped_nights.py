@@ -8,6 +8,7 @@ from dataclasses import replace
 import pytest
 
 from tests.cluster.etcd.test_etcd_members import crash
+from tests.files import find_files
 from tests.known.marks import known_but_not_run
 from tests.known.waiting import comes_true
 
@@ -59,7 +60,7 @@ def test_an_undeletable_file_keeps_no_other_garbage_on_its_disk(start_rig):
     rig = start_rig(2)
     datasets = {rig.client.ingest(name, rig.points(100)).folder: name for name in ("cards", "loans")}
     first, second = sorted(datasets)
-    file = next(rig.path("node0", first).glob("*.parquet"))
+    file = find_files(rig.path("node0", first), "*.parquet")[0]
     if subprocess.run(["chattr", "+i", file], check=False).returncode:
         pytest.skip("needs root, and a file system with immutable files")
     try:

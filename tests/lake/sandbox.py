@@ -21,6 +21,7 @@ from pathlib import Path
 
 import boto3
 
+from tests.files import find_files
 from tests.ports import free_port
 
 BIN = Path(sys.executable).parent
@@ -165,7 +166,7 @@ class Machine:
         return list(filter(has_title, descendants(self._ray.pid)))
 
     def scratch(self) -> list[Path]:
-        return list(Path(f"/proc/{self.pid}/root{self.temporary}").glob("kestrel-*"))
+        return find_files(Path(f"/proc/{self.pid}/root{self.temporary}"), "kestrel-*")
 
     def destroy(self) -> None:
         if self._holder:

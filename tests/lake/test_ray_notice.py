@@ -6,6 +6,8 @@ import sys
 import kestrel
 import numpy as np
 
+from tests.files import find_files
+
 from .sandbox import finish, wait_for
 
 DRAIN = """
@@ -19,7 +21,7 @@ subprocess.run([*command, *sys.argv[2:]], check=True)
 
 
 def scratch_files(node, pattern: str) -> list:
-    return [path for folder in node.scratch() for path in folder.glob(f"*/files/*/{pattern}")]
+    return [path for folder in node.scratch() for path in find_files(folder, f"*/files/*/{pattern}")]
 
 
 def test_nodes_that_are_drained_in_turn_cost_no_task(sandbox, tmp_path):

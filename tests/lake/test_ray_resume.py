@@ -10,6 +10,8 @@ import numpy as np
 import pytest
 from kestrel import errors
 
+from tests.files import find_files
+
 from .faults import require_nothing_held
 from .sandbox import descendants, finish, send, wait_for
 from .test_ray import two_points
@@ -144,7 +146,8 @@ def test_a_job_asks_for_more_than_there_is_and_is_planned_again_when_it_comes(sa
     lines = iter(driver.stderr)
     assert any("1 worker of 1 CPU" in line and "5 more" in line for line in lines)
     wait_for(
-        "the first task", lambda: any(list(root.glob("*/files/job-*")) for root in sandbox.nodes[0].scratch())
+        "the first task",
+        lambda: any(find_files(root, "*/files/job-*") for root in sandbox.nodes[0].scratch()),
     )
     sandbox.add_node()
     assert any("planning again, for the 2 workers" in line for line in lines)

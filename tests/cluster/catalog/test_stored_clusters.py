@@ -26,6 +26,7 @@ from tests.cluster.conftest import Rig
 from tests.cluster.repair.test_racks import is_spread, name_racks
 from tests.cluster.restore.test_own_etcd_restore import OwnEtcd
 from tests.conftest import Cluster, _stop
+from tests.files import find_files
 
 
 class Stored:
@@ -70,7 +71,7 @@ class Stored:
         return json.loads(self.kestrel(*arguments, "--json").stdout)
 
     def files(self) -> set[Path]:
-        return set(self.cluster.dir.glob("node*/files/*/*"))
+        return set(find_files(self.cluster.dir, "node*/files/*/*"))
 
     def rows(self, dataset: str, *batches: str) -> pa.Table:
         return pa.concat_tables(pq.read_table(self.folder / f"inputs/{dataset}-{b}.parquet") for b in batches)

@@ -27,6 +27,7 @@ from kestrel.io import inputs
 from tests.cluster.conftest import Rig
 from tests.cluster.etcd.test_etcd_members import kept_aside, voters
 from tests.cluster.repair.test_collection import migrate_again
+from tests.files import find_files
 
 REFUSED, UNAVAILABLE = 4, 7
 DATABASE = "etcd/data/member/snap/db"
@@ -505,7 +506,7 @@ def misled_coordinator(start_rig):
     held.unlink()
 
     def has_logged(line: bytes) -> bool:
-        return any(line in log.read_bytes() for log in rig.cluster.dir.glob("host*/**/*.log"))
+        return any(line in log.read_bytes() for log in find_files(rig.cluster.dir, "host*/**/*.log"))
 
     rig.until(lambda: has_logged(b"night waits for etcd") or has_logged(b"job night: committed"))
     if has_logged(b"night waits for etcd"):

@@ -13,6 +13,8 @@ from kestrel.cluster.launcher import ActorLauncher
 from kestrel.cluster.processes import ProcessRegistry
 from kestrel.core.system import Process
 
+from tests.files import ask_threads
+
 
 def workers(status):
     return {node["name"]: node["worker_pid"] for node in status["nodes"]}
@@ -214,8 +216,8 @@ def test_up_refuses_another_size_for_the_same_folder(cluster):
 
 def test_a_node_is_held_to_its_cores(start_cluster):
     node = start_cluster(1, 1, "--cores=1").node("node0")
-    threads = [int(path.name) for path in Path(f"/proc/{node['worker_pid']}/task").iterdir()]
-    assert {len(os.sched_getaffinity(thread)) for thread in [node["pid"], *threads]} == {1}
+    cores = [os.sched_getaffinity(node["pid"]), *ask_threads(node["worker_pid"], os.sched_getaffinity)]
+    assert set(map(len, cores)) == {1}
 
 
 def test_a_server_does_not_outlive_a_supervisor_that_died_before_recording_it(start_cluster, tmp_path):

@@ -11,6 +11,8 @@ from kestrel.cluster.catalog import records
 from kestrel.cluster.processes import ProcessRegistry
 from kestrel.core.system import Process
 
+from tests.files import find_files
+
 HOSTS = 6
 
 
@@ -74,7 +76,7 @@ def test_losing_the_host_of_the_head_leaves_a_job_under_its_limit(
     def every_task_is_about_to_end(status: dict) -> dict | None:
         nodes = cluster.config.nodes.values()
         sign = output if moment == "end" else "interim" if stage == "route" else f"fetched-for-{stage}"
-        names = {file.name for node in nodes for file in node.dir.glob(f"files/{folder}/{sign}-*")}
+        names = {file.name for node in nodes for file in find_files(node.dir, f"files/{folder}/{sign}-*")}
         return status if len(names) >= tasks else None
 
     cluster.wait_for(every_task_is_about_to_end)

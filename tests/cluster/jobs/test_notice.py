@@ -11,6 +11,8 @@ from kestrel.cluster.catalog.manifest import Manifest
 from kestrel.cluster.processes import ProcessRegistry
 from kestrel.cluster.storage import upload
 
+from tests.files import find_files
+
 #: Far longer than any test waits, so a host that ends has not merely run out of time. Nor does repair step in.
 PATIENT = {"notice_seconds": 3600, "repair_after_seconds": 3600}
 PATIENCE_SECONDS = 120
@@ -43,7 +45,7 @@ def have_ended(supervisors: list) -> bool:
 
 def has_file(rig, node: str, job: str, pattern: str) -> bool:
     record = rig.etcd.get(f"jobs/{job}")
-    return bool(record) and any(rig.path(node, record.value["folder"]).glob(pattern))
+    return bool(record) and any(find_files(rig.path(node, record.value["folder"]), pattern))
 
 
 def a_sender(rig, job: str) -> tuple[str, str]:
@@ -133,7 +135,7 @@ def test_two_hosts_hand_over_a_result_that_commits_after_their_notice(rig):
     held, folder = rig.caught("commit.after_last_look"), rig.etcd.get("jobs/late").value["folder"]
     holders, leader = {}, rig.etcd.get("coordinator").value["node"]
     for node in rig.config.nodes:
-        for path in rig.path(node, folder).glob("*.parquet"):
+        for path in find_files(rig.path(node, folder), "*.parquet"):
             holders.setdefault(path.name, set()).add(node)
     # The coordinator and two members of etcd must stay.
     pair = next(n for n in holders.values() if len(n) == 2 and leader not in n and max(n) > "node2")
@@ -152,7 +154,9 @@ def test_no_batch_is_acknowledged_on_a_host_that_gave_notice_during_its_ingest(r
     rig.arm("ingest.before_record")
     client = rig.cluster.popen("ingest", "new", rig.parquet(1000))
     record, leader = rig.caught("ingest.before_record"), rig.etcd.get("coordinator").value["node"]
-    node = max(n for n in rig.config.nodes if n != leader and any(rig.path(n).glob("batch-new-*/shard-*")))
+    node = max(
+        n for n in rig.config.nodes if n != leader and any(find_files(rig.path(n), "batch-new-*/shard-*"))
+    )
     leaving = give_notice(rig, node)
     record.unlink()
     client.communicate(timeout=PATIENCE_SECONDS)

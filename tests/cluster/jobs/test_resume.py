@@ -14,6 +14,7 @@ from kestrel.cluster.repair.eviction import KEPT_SECONDS_MAX
 
 from tests.cluster.jobs.test_head_loss import cloud
 from tests.cluster.jobs.test_setbacks import unseat, wait_for_stage
+from tests.files import find_files
 
 #: With parts, the borders' rules depend on the measured pace.
 OPTIONS = {"parts": 4, "regions": 3}
@@ -100,7 +101,9 @@ def test_tasks_that_are_cancelled_as_they_compute_do_not_fetch_their_points_agai
     wait_for_stage(rig.cluster, "cut", "home")
 
     def count(pattern: str) -> int:
-        return len({file.name for node in rig.config.nodes for file in rig.path(node, folder).glob(pattern)})
+        return len(
+            {file.name for node in rig.config.nodes for file in find_files(rig.path(node, folder), pattern)}
+        )
 
     rig.until(lambda: count("fetched-for-home-*") == 3)
     rig.client.cancel("cut")

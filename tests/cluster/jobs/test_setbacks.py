@@ -15,6 +15,8 @@ from kestrel import _native
 from kestrel.cluster import etcd
 from kestrel.cluster.catalog import keys, records, suspension
 
+from tests.files import find_files
+
 #: Each region is then searched by one `home` task, and the limit on replication still applies.
 UNDIVIDED = "--parts=1", "--segments=1"
 
@@ -57,7 +59,7 @@ def unseat(cluster, job: str) -> None:
 def files_of(cluster, job: str, pattern: str) -> Iterator[Path]:
     folder = records.find(etcd.connect(cluster.config), job).folder
     for node in cluster.config.nodes.values():
-        yield from Path(node.dir).glob(f"files/{folder}/{pattern}")
+        yield from find_files(Path(node.dir), f"files/{folder}/{pattern}")
 
 
 @contextlib.contextmanager

@@ -4,6 +4,8 @@ import kestrel
 import pyarrow as pa
 from kestrel.cluster.catalog import records
 
+from tests.files import find_files
+
 
 def ingest_with_a_repeat(rig) -> str:
     """Returns the folder of the batch that has it."""
@@ -22,7 +24,7 @@ def check_that_it_commits(rig) -> None:
 
 
 def stand_ins(rig, node: str) -> list:
-    return list(rig.path(node).glob("job-*/stand-in-*"))
+    return find_files(rig.path(node), "job-*/stand-in-*")
 
 
 def test_it_does_not_wait_for_a_dead_holder_of_the_shard(start_rig):

@@ -7,6 +7,8 @@ from pathlib import Path
 
 import pytest
 
+from tests.files import find_files
+
 NODES = 5
 REGIONS = 2
 SEARCHES = ("search", "match")
@@ -110,11 +112,13 @@ def test_a_thief_that_dies_is_done_without(run, failpoints, shared_cluster, limi
         os.killpg(shared_cluster.wait_for(thieves)[0]["pid"], signal.SIGKILL)
 
     old = {
-        path for node in shared_cluster.status()["nodes"] for path in Path(node["dir"]).glob("files/job-*")
+        path
+        for node in shared_cluster.status()["nodes"]
+        for path in find_files(Path(node["dir"]), "files/job-*")
     }
 
     def has(node: dict, pattern: str) -> bool:
-        return any(path.parent not in old for path in Path(node["dir"]).glob(f"files/job-*/{pattern}"))
+        return any(path.parent not in old for path in find_files(Path(node["dir"]), f"files/job-*/{pattern}"))
 
     assert run(f"thief-{limit}", kill_a_thief, limit=limit)["faults"]
 

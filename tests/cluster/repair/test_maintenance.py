@@ -14,6 +14,8 @@ from kestrel.cluster.repair import drain, health
 from kestrel.cluster.repair.repair import Absences, Repair
 from kestrel.errors import UnavailableError
 
+from tests.files import find_files
+
 DRAIN_SECONDS = 120
 
 
@@ -294,7 +296,7 @@ def test_a_job_that_needs_a_node_uses_it_once_its_drain_is_undone(start_rig):
     rig.client.ingest("cards", rig.points(1000))
     hold = rig.arm("task.plan.start", "always hold")
     rig.kestrel("run", "cards", "--job=night", "--k=3", "--detach")
-    rig.until(lambda: any(rig.cluster.dir.glob("node*/files/job-*/*")))
+    rig.until(lambda: any(find_files(rig.cluster.dir, "node*/files/job-*/*")))
     rig.kestrel("drain", drained, "--undo")
     rig.kill(lost)
     hold.unlink()

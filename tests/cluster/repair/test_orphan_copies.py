@@ -16,6 +16,8 @@ from kestrel.cluster.repair.repair import Absences, Repair
 from kestrel.cluster.restore import labels
 from kestrel.errors import DataLostError
 
+from tests.files import find_files
+
 POINTS = 500
 
 
@@ -191,7 +193,7 @@ def test_a_host_that_still_has_the_writers_label_of_a_result_is_given_the_file_t
     rig.kestrel("restore", rig.folder / "backup", "--overwrite")
     held.unlink(missing_ok=True)
     rig.until(lambda: len(rig.etcd.list(keys.ORPHANS)) == 2 and not rig.etcd.list(keys.UNHEARD))
-    lost = min(rig.path("node1").glob("job-*/*-rows-*.parquet"))
-    assert list(lost.parent.glob("label-*"))
+    lost = min(find_files(rig.path("node1"), "job-*/*-rows-*.parquet"))
+    assert find_files(lost.parent, "label-*")
     lost.unlink()
     rig.until(lost.exists)

@@ -10,6 +10,8 @@ from kestrel.cluster import membership
 from kestrel.cluster.catalog.records import COORDINATOR
 from kestrel.cluster.processes import ProcessRegistry
 
+from tests.files import find_files
+
 
 def destroy(config, *hosts: str) -> None:
     """Kills every process of the hosts, and removes their disks, with etcd's data."""
@@ -33,7 +35,7 @@ def racks_on_disks(config, pattern: str) -> dict[str, list[str]]:
     """The rack of each copy, for every file that matches."""
     found = {}
     for node in config.nodes.values():
-        for path in node.dir.glob(pattern):
+        for path in find_files(node.dir, pattern):
             found.setdefault(str(path.relative_to(node.dir)), []).append(config.hosts[node.host].rack)
     assert found
     return found
@@ -130,7 +132,7 @@ def test_a_shard_without_its_repeats_lies_in_two_racks_though_a_holder_is_lost(s
     for first in range(0, 4000, 500):
         rig.client.ingest("cards", rig.points(503, first))
     # Every batch but the first repeats three ids, so this node holds a shard that must be stored again.
-    assert len(list(rig.config.nodes["node1"].dir.glob("files/batch-*/shard-00000.parquet"))) >= 2
+    assert len(find_files(rig.config.nodes["node1"].dir, "files/batch-*/shard-00000.parquet")) >= 2
     destroy(rig.config, "host1")
     rig.until(lambda: rig.kestrel("jobs", check=False).returncode == 0)
 
@@ -182,14 +184,14 @@ def test_a_job_and_an_ingest_meet_the_rule_that_holds_when_they_end(start_rig):
     rig.client.ingest("cards", rig.points(1000))
     hold = rig.arm("task.plan.start", "always hold")
     rig.kestrel("run", "cards", "--job=night", "--k=3", "--detach")
-    rig.until(lambda: any(rig.cluster.dir.glob("node*/files/job-*/*")))
+    rig.until(lambda: any(find_files(rig.cluster.dir, "node*/files/job-*/*")))
     coordinator = rig.etcd.get(COORDINATOR).value["node"]
     rig.arm("ingest.before_record")
     ingest = rig.cluster.popen("ingest", "other", rig.parquet(10))
     record = rig.caught("ingest.before_record")
     others = rig.config.nodes.keys() - {coordinator}
     replace(rig.config, settings=replace(rig.config.settings, copies=3)).save()
-    restart(rig, min(others, key=lambda node: any(rig.path(node).glob("batch-other-*/*.parquet"))))
+    restart(rig, min(others, key=lambda node: any(find_files(rig.path(node), "batch-other-*/*.parquet"))))
     hold.unlink()
     record.unlink()
     assert ingest.communicate() and ingest.returncode == 0

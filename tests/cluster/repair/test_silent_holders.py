@@ -18,6 +18,8 @@ from kestrel.cluster.repair import health, inventory, orphan_copies
 from kestrel.cluster.repair.disk_probe import DiskProbe
 from kestrel.cluster.repair.repair import Absences, Repair
 
+from tests.files import find_files
+
 
 def with_a_batch(start_rig, **settings):
     """Its leases outlast the test. A frozen node refuses no connection, so nothing revokes its lease either."""
@@ -72,7 +74,7 @@ def test_a_job_does_not_commit_copies_on_a_node_that_has_fallen_silent(start_rig
         others = [
             m.name for m in membership.members(rig.etcd).values() if m.worker_pid != int(before.suffix[1:])
         ]
-        holder = max(others, key=lambda node: len(list(rig.path(node).glob("job-*/*-rows-*.parquet"))))
+        holder = max(others, key=lambda node: len(find_files(rig.path(node), "job-*/*-rows-*.parquet")))
         with frozen(rig, holder):
             rig.arm("commit.after")
             before.unlink()

@@ -12,6 +12,7 @@ from kestrel.cluster.restore import adoption_order
 from kestrel.errors import ConflictError
 
 from tests.cluster.restore.test_across_a_restore import restore
+from tests.files import find_files
 
 DAYS = ["mon", "tue", "wed", "thu", "fri", "sat"]
 
@@ -67,7 +68,7 @@ def story(start_module_rig):
     )
     rig.kill(max(set(next(iter(rig.listed(deleted).values()))) - {client.jobs()[-1]["coordinator"]}))
     client.delete("deleted")
-    rig.until(lambda: len(list(rig.cluster.dir.glob(f"node*/files/{deleted}"))) == 1)
+    rig.until(lambda: len(find_files(rig.cluster.dir, f"node*/files/{deleted}")) == 1)
     rig.arm("commit.before")
     rig.kestrel("run", "jobs", "--job=uncommitted", "--k=2", "--detach")
     held = rig.caught("commit.before")

@@ -6,6 +6,8 @@ import shutil
 import pyarrow.parquet as pq
 from kestrel.cluster.processes import ProcessRegistry
 
+from tests.files import find_files
+
 
 def orphans(rig) -> dict[str, dict]:
     return {each["folder"]: each for each in json.loads(rig.kestrel("orphans", "--json").stdout)}
@@ -56,7 +58,7 @@ def test_a_restore_under_running_hosts_keeps_newer_work_for_adoption(start_rig, 
     rig.cluster.wait_for(all_have_workers)
     found = {each["owner"]: folder for folder, each in wait_for_orphans(rig, newer).items()}
     assert batches(rig) == ["old"] and "4 folders unknown" in rig.kestrel("status").stdout
-    assert all(list(rig.cluster.dir.glob(f"host{index}/etcd/aside-*/member")) for index in range(3))
+    assert all(find_files(rig.cluster.dir, f"host{index}/etcd/aside-*/member") for index in range(3))
 
     unwanted = [found["batch unwanted of dataset d"], found["the result of job unwanted"]]
     rig.kestrel("orphans", "copy", unwanted[0], tmp_path / "points")

@@ -20,6 +20,7 @@ from tests.cluster.etcd.test_etcd_members import (
     wait_until_waiting,
 )
 from tests.cluster.restore.test_replaced_catalog import until
+from tests.files import find_files
 
 MEMBERS = ["host0", "host1", "host2"]
 IN_DOUBT = "may be another cluster's"
@@ -38,7 +39,7 @@ def as_an_earlier_release_left_it(cluster):
     """Its files did not name their cluster, and it kept no write-offs."""
     for marker in cluster.dir.glob("*/restored-*"):
         marker.write_text("")
-    for note in cluster.dir.glob(f"*/etcd/*/{disk.NOTE}"):
+    for note in find_files(cluster.dir, f"*/etcd/*/{disk.NOTE}"):
         note.write_text(json.dumps(json.loads(note.read_text())[:4]))
     for write_offs in cluster.dir.glob("*/written-off"):
         write_offs.unlink()

@@ -16,6 +16,8 @@ from kestrel.cluster.storage import ingest, upload
 from kestrel.core.system import allow_many_connections
 from kestrel.io.sharding import SHARD_ROWS_MIN
 
+from tests.files import find_files
+
 
 def pid_of(held) -> int:
     return int(held.suffix[1:])
@@ -105,7 +107,7 @@ def test_an_ingest_onto_a_thousand_nodes_notices_that_the_last_one_lost_its_disk
 
         def replace_a_disk(failpoint: str) -> None:
             if failpoint == "ingest.before_record" and not victims:
-                files = rig.folder.glob("store*/files/*/*")
+                files = find_files(rig.folder, "store*/files/*/*")
                 first_stored = {}
                 for path in sorted(files, key=lambda path: path.stat().st_mtime_ns):
                     first_stored.setdefault(path.parents[2].name, []).append(path)
