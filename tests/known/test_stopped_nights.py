@@ -72,18 +72,6 @@ def test_an_undeletable_file_keeps_no_other_garbage_on_its_disk(start_rig):
         subprocess.run(["chattr", "-i", file], check=True)
 
 
-@known_but_not_run("`stall_seconds` counts only while no attempt runs")
-def test_a_job_whose_every_attempt_hangs_fails_for_its_stall(start_rig):
-    rig = start_rig(2, stall_seconds=3)
-    rig.client.ingest("cards", rig.points(2000))
-    rig.arm("task.home.start")
-    rig.arm("task.home.computed", "always hold")
-    rig.kestrel("run", "cards", "--job=night", "--detach")
-    rig.caught("task.home.start").unlink()
-    has_failed = comes_true(lambda: rig.cluster.status()["jobs"][0]["state"] == "failed")
-    assert has_failed, "the job still runs after ten times `stall_seconds`"
-
-
 @known_but_not_run("only the check of a job knows which repeats it left out")
 def test_verify_accepts_the_export_of_a_job_that_left_out_repeats(start_rig, tmp_path):
     rig = start_rig(2)

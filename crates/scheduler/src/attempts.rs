@@ -80,6 +80,8 @@ pub struct Attempts {
     crashes: BTreeMap<TaskId, u32>,
     failed_hosts: HashMap<TaskId, Vec<u32>>,
     hangs: HashMap<TaskId, i32>,
+    /// Since the last success: for each wave of hung attempts, the id of the first attempt to begin after it.
+    hang_waves: Vec<AttemptId>,
 }
 
 impl Attempts {
@@ -161,6 +163,7 @@ impl Attempts {
 
     /// A task has succeeded on `node`, so the service of its other attempts begins now.
     pub fn note_success_on(&mut self, node: NodeId, now: f64) {
+        self.hang_waves.clear();
         for attempt in self.running.values_mut().filter(|attempt| attempt.node == node) {
             (attempt.served_from, attempt.borrowed_seconds) = (now, 0.0);
         }
@@ -182,12 +185,17 @@ impl Attempts {
         *self.crashes.entry(task).and_modify(|count| *count += 1).or_insert(1)
     }
 
-    /// Counts an attempt that hung, and returns how many the task has had under this coordinator.
-    pub fn count_hang(&mut self, task: TaskId) -> i32 {
-        *self.hangs.entry(task).and_modify(|count| *count += 1).or_insert(1)
+    /// Counts an attempt that hung. Returns how often its task has under this coordinator or, if that is more, how many
+    /// waves of attempts have in a row: among many tasks, each wave may try others.
+    pub fn count_hang(&mut self, id: AttemptId, task: TaskId) -> i32 {
+        if self.hang_waves.last().is_none_or(|first| id >= *first) {
+            self.hang_waves.push(self.next_id);
+        }
+        *self.hangs.entry(task).or_default() += 1;
+        self.hangs(task).max(self.hang_waves.len() as i32)
     }
 
-    /// How many of those there have been.
+    /// How often the task has hung.
     pub fn hangs(&self, task: TaskId) -> i32 {
         self.hangs.get(&task).copied().unwrap_or(0)
     }

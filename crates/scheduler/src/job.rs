@@ -11,9 +11,9 @@ use crate::metrics::Metrics;
 use crate::needs::Needs;
 use crate::nodes::Nodes;
 use crate::policy::{
-    ABSENCE_PATIENCE_SECONDS, HOPELESS_LATENESS, HUNG_LATENESS, HUNG_SECONDS, SHARD_COPIES_IN_MEMORY,
-    UNSEEN_BYTES_PER_NEIGHBOUR, UNSEEN_LEADS_SHARE, UNSEEN_LIGHT_COPY_SHARE, UNSEEN_PART_STATE_SHARE,
-    UNSEEN_STATE_SHARE,
+    ABSENCE_PATIENCE_SECONDS, HOPELESS_LATENESS, HUNG_AT_REST_SECONDS_MIN, HUNG_LATENESS, HUNG_SECONDS,
+    HUNG_STALLS, SHARD_COPIES_IN_MEMORY, UNSEEN_BYTES_PER_NEIGHBOUR, UNSEEN_LEADS_SHARE,
+    UNSEEN_LIGHT_COPY_SHARE, UNSEEN_PART_STATE_SHARE, UNSEEN_STATE_SHARE,
 };
 use crate::protocol::{self, NodeId};
 use crate::stragglers::Stragglers;
@@ -125,7 +125,8 @@ impl Job {
     pub fn is_hung(&self, attempt: &Attempt) -> bool {
         let patience = HUNG_SECONDS * 2f64.powi(self.attempts.hangs(attempt.need.task));
         self.now - attempt.start > patience && attempt.lateness > HUNG_LATENESS
-            || self.seconds_at_rest(attempt) > patience.max(self.setup.stall_seconds)
+            || self.seconds_at_rest(attempt)
+                > HUNG_AT_REST_SECONDS_MIN.max(HUNG_STALLS * self.setup.stall_seconds)
     }
 
     /// Whether the task has failed on the node's host, and a host where it has not is fit.

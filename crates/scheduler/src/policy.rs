@@ -206,6 +206,9 @@ pub const HOPELESS_LATENESS: f64 = 10.0;
 /// A worker is stuck once it has neither computed nor waited for a peer for this long, and for two readings
 /// of its meters more. Chosen, to outlast the writing of a region's files.
 pub const STALLED_SECONDS: f64 = 3.0;
+/// A worker with no other to be compared with must be at rest for this much longer. Chosen, since a starved one shows
+/// only now and then that it gets on.
+pub const REST_GRACE_SECONDS: f64 = 8.0;
 /// A worker computes if it gets this share of the CPU that busy workers usually get. Chosen, to lie between
 /// an idle worker's 1% and a node at a tenth of its speed.
 pub const COMPUTING_SHARE_MIN: f64 = 0.05;
@@ -213,11 +216,16 @@ pub const COMPUTING_SHARE_MIN: f64 = 0.05;
 pub const OWN_PAUSE_SECONDS: f64 = 1.0;
 /// A worker that has not obeyed a cancellation after this long is not to be waited for. Chosen.
 pub const CANCEL_SECONDS: f64 = 1.0;
-/// An attempt that is this old and this late, or whose worker has done nothing for this long, is stopped, even if no
-/// node is free for a speculative attempt. The time doubles whenever the task has hung. Chosen.
+/// An attempt that is this old and this late is stopped, even if no node is free for a speculative attempt. The time
+/// doubles whenever the task has hung. Chosen.
 pub const HUNG_SECONDS: f64 = 600.0;
 pub const HUNG_LATENESS: f64 = 50.0;
-/// A task that hangs this often fails its job. Chosen, so that this takes about an hour at most.
+/// So is one whose worker has done nothing for this many times the job's `stall_seconds`. Chosen, so that the job has
+/// said for a while what it waits for.
+pub const HUNG_STALLS: f64 = 2.0;
+/// But for at least this long. Chosen, so that a disk which is stuck for half a minute fails no job.
+pub const HUNG_AT_REST_SECONDS_MIN: f64 = 15.0;
+/// A job fails once one task has hung this often, or any have with no success in between. Chosen.
 pub const HANGS_MAX: i32 = 3;
 /// A task that fails this often fails its job. Simulated: single faults come nowhere near it.
 pub const FAILURES_MAX: u32 = 16;

@@ -248,7 +248,7 @@ impl Schedule {
             self.actions.push(Action::Cancel { node: node.clone(), attempt: id });
             if is_hung {
                 self.crash(id, "it hung");
-                if self.job.attempts.count_hang(task) >= HANGS_MAX {
+                if self.job.attempts.count_hang(id, task) >= HANGS_MAX {
                     self.fail(Failure::Stuck(format!(
                         "{task} hung {HANGS_MAX} times, the last on {node}; check the disks and the workers' logs"
                     )));

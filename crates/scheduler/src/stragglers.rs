@@ -14,8 +14,8 @@ use crate::nodes::Nodes;
 use crate::policy::{
     CANCEL_SECONDS, COMPUTING_SHARE_MIN, DIP_SHARE, DISPATCH_SECONDS, DOUBLINGS_MAX, FALSE_ALARM_FACTOR,
     HEALTHY_PATIENCE_FACTOR, LATE_FACTOR, LATE_FACTOR_UNPREDICTABLE, LOST_SHARE_MIN, METERED_CORES_MAX,
-    RELIEF_SECONDS_MIN, SLACK_SECONDS, SLOW_EVIDENCE_COUNT, SLOWDOWN_MIN, STALLED_SECONDS, STARVED_SHARE,
-    STUCK_LATENESS, USUAL_SHARE_SMOOTHING,
+    RELIEF_SECONDS_MIN, REST_GRACE_SECONDS, SLACK_SECONDS, SLOW_EVIDENCE_COUNT, SLOWDOWN_MIN,
+    STALLED_SECONDS, STARVED_SHARE, STUCK_LATENESS, USUAL_SHARE_SMOOTHING,
 };
 use crate::protocol::{NodeId, Receipt, Waits};
 use crate::times::{TimeModel, Timing};
@@ -63,6 +63,11 @@ impl Speed {
         }
         self.slow_tasks >= SLOW_EVIDENCE_COUNT
             && self.served > self.due + (2.0 * SLACK_SECONDS).max(LOST_SHARE_MIN * now)
+    }
+
+    /// For how long its worker has done far less than others or, after a while, nothing at all.
+    fn quiet_seconds(&self, now: f64) -> f64 {
+        now - self.active_at.min(self.worked_at + REST_GRACE_SECONDS)
     }
 
     /// Whether its meters have lately shown far less CPU than others get.
@@ -198,7 +203,7 @@ impl Stragglers {
         let patience = STALLED_SECONDS + 2.0 * self.poll_seconds;
         let mut stalls: BTreeMap<NodeId, f64> = BTreeMap::new();
         for attempt in attempts.running() {
-            let quiet_seconds = attempt.service(now).min(now - self[attempt.node].active_at);
+            let quiet_seconds = attempt.service(now).min(self[attempt.node].quiet_seconds(now));
             if quiet_seconds > patience / 2.0 {
                 let lateness = stalls.entry(attempt.node).or_default();
                 *lateness = lateness.max(STUCK_LATENESS * quiet_seconds / patience);
@@ -265,7 +270,7 @@ impl Stragglers {
             speed.waited_at = now;
         }
         let Some(before) = before else {
-            speed.active_at = now;
+            (speed.active_at, speed.worked_at) = (now, now);
             return None;
         };
         let [seconds, cpu, computing] = std::array::from_fn(|meter| reading[meter] - before[meter]);
@@ -299,5 +304,27 @@ impl Stragglers {
         self.dip_seconds = if self.has_large_regions { dip_seconds } else { 0.0 };
         (speed.is_starved() && speed.starved_seconds >= self.dip_seconds)
             .then_some((node, "it gets little CPU"))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_lone_worker_that_hangs_is_quiet_and_one_that_is_starved_is_not() {
+        for has_advanced in [false, true] {
+            let mut stragglers = Stragglers::new(1, 1.0);
+            for now in (0..=30).map(f64::from) {
+                let meters = Meters {
+                    cpu_seconds: 0.01 * now,
+                    computing_seconds: now,
+                    is_waiting: false,
+                    has_advanced,
+                };
+                stragglers.note_meters(0, &meters, now);
+            }
+            assert_eq!(stragglers[0].quiet_seconds(30.0) > 20.0, !has_advanced);
+        }
     }
 }

@@ -118,6 +118,12 @@ impl Watch {
         unfinished.values_mut().map(age).max().unwrap_or_default()
     }
 
+    /// Whether this process is waiting for the disk, and that has not been stuck for `limit`.
+    pub fn is_moving(&self, limit: Duration) -> bool {
+        let is_in_use = !self.steps.lock().unwrap().unfinished.is_empty();
+        is_in_use && self.stalled_for() < limit
+    }
+
     /// Fails if work that has `waited` so long for this disk should be given up.
     pub(crate) fn bear(&self, waited: Duration, limit: Duration) -> Result<()> {
         if self.stalled_for() >= limit && waited >= limit / HASTE { Err(stuck(limit)) } else { Ok(()) }

@@ -32,6 +32,8 @@ log = logging.getLogger(__name__)
 JOIN_PATIENCE_SECONDS = 60
 #: The next verifier waits for the lease of one that is lost, and must begin before its client gives up.
 LEADERS_LEASE_SECONDS_MAX = 30
+#: The tasks of a job that has ended get `stall_seconds` to stop, or this long if that is more.
+_WIND_DOWN_SECONDS_MIN = 30
 
 
 @ray.remote(
@@ -76,6 +78,8 @@ class NodeWorker(TaskRunner):
             os.dup2(file.fileno(), 2)
         log_to_stderr()
         self._config, self._node, self._client = config, node.name, config.store_client()
+        #: Those of the calls to `run` that have not returned.
+        self._assignments: list[str] = []
         self._worker = _native.Worker(
             str(node.dir), node=node.name, client=self._client, threads=node.cores, host_cores=host_cores
         )
@@ -100,6 +104,29 @@ class NodeWorker(TaskRunner):
         keep_running("coordinator", lambda: coordinator.serve(context), context.stop)
         keep_running("verifier", lambda: verifier.serve(context), context.stop)
         return joined.revision
+
+    def run(self, assignment: str) -> str:
+        """See `TaskRunner.run`."""
+        self._assignments.append(assignment)
+        try:
+            return super().run(assignment)
+        finally:
+            self._assignments.remove(assignment)
+
+    @ray.method(concurrency_group="control")
+    def release(self, folder: str) -> None:
+        """Also ends this worker if a task of that job never stops, since it would keep the core from every later job."""
+        super().release(folder)
+
+        def exit_if_hung() -> None:
+            if any(assignment in self._assignments for assignment in left):
+                log.warning("ending, because a task of %s hangs", folder)
+                os._exit(1)
+
+        if left := [assignment for assignment in self._assignments if f'"{folder}"' in assignment]:
+            threading.Timer(
+                max(self._config.settings.stall_seconds, _WIND_DOWN_SECONDS_MIN), exit_if_hung
+            ).start()
 
     @ray.method(concurrency_group="calls")
     def call(self, function, *arguments):

@@ -112,8 +112,8 @@ class FailureDetector:
         self._job = (0, 0.0)
         self._listeners: list[Callable[[], None]] = []
         self._actors: dict[str, ActorHandle] = {}
-        #: As (name, incarnation), so that a node that has come back starts with a clean record.
-        self._silent: set[tuple[str, int]] = set()
+        #: Since when, by (name, incarnation), so that a node that has come back starts with a clean record.
+        self._silent: dict[tuple[str, int], float] = {}
         self._live_nodes: dict[str, LiveNode] = {}
         self._cut_off_at: float | None = None
         #: A limit on silence, and when it was set.
@@ -132,6 +132,12 @@ class FailureDetector:
         """How long most members have not answered, which suggests that the fault is here."""
         since = self._cut_off_at
         return 0.0 if since is None else time.monotonic() - since
+
+    def missed_for(self, seconds: float) -> list[str]:
+        """The names of the members that have not answered for so long, though they should be alive."""
+        before, silent = time.monotonic() - seconds, self._silent
+        members = self._membership.members().values()
+        return sorted(m.name for m in members if silent.get((m.name, m.incarnation), before) < before)
 
     def adapt_timeout(self, job_round: int, job_seconds: float) -> None:
         """Suits the limit on silence to how far the running job has come."""
@@ -208,7 +214,7 @@ class FailureDetector:
         if silent:
             log.warning("no answer from %s", " ".join(sorted(name for name, _ in silent)))
             with self._lock:
-                self._silent |= silent
+                self._silent = dict.fromkeys(silent, time.monotonic()) | self._silent
             self._publish()
 
     def _ping_the_answering(self) -> None:
@@ -245,5 +251,5 @@ class FailureDetector:
                 if cleared & {(m.name, m.incarnation) for m in members}:
                     self._raised = min(2 * self._silence_seconds(), _SILENCE_SECONDS_MAX), time.monotonic()
                 with self._lock:
-                    self._silent -= cleared
+                    self._silent = {key: since for key, since in self._silent.items() if key not in cleared}
                 self._publish()

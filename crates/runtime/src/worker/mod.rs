@@ -49,6 +49,9 @@ pub type Program = fn(TaskId, &JobSpec, &dyn Files) -> Result<TaskOutput>;
 /// Reads the shard of this number from an object store, and encodes it as a cluster would store it.
 pub type ShardLoader = Box<dyn Fn(u32) -> Result<Bytes> + Send + Sync>;
 
+/// A task that waits for one step of its disk gets on, for this long.
+const DISK_STEP_MAX: Duration = Duration::from_secs(30);
+
 /// Call [`Self::run`] from two threads or so: one task then computes while another moves its files.
 pub struct Worker {
     node: String,
@@ -181,9 +184,10 @@ impl Worker {
     }
 
     /// Whether, since the last call, a task has read or written a file or looked whether it is cancelled, which all
-    /// long loops do. CPU time cannot tell that on a starved machine or a slow disk, since an idle worker uses some too.
+    /// long loops do, or is waiting for a disk that moves. CPU time cannot tell that on a starved machine or a slow disk,
+    /// since an idle worker uses some too.
     pub fn has_advanced(&self) -> bool {
-        self.advanced.swap(false, Ordering::Relaxed)
+        self.advanced.swap(false, Ordering::Relaxed) || self.folder.watch().is_moving(DISK_STEP_MAX)
     }
 
     /// Drops what is cached for the job in `folder`; or, with `None`, all that is cached, unless a task is running.

@@ -110,6 +110,8 @@ fn a_task_that_hangs_on_every_worker_is_named_and_fails_its_job() {
         assert!(matches!(&ending, Err(Failure::Stuck(why)) if why.contains("hung")), "{:?}", ending.err());
         let (told_at, _) = world.progress.iter().find(|(_, progress)| progress.stalled.is_some()).unwrap();
         assert!(*told_at < 240.0, "{told_at}");
+        let (ended_at, _) = world.progress.last().unwrap();
+        assert!(ended_at - told_at < 360.0, "it stood still from {told_at} to {ended_at}");
     }
 }
 

@@ -17,9 +17,10 @@ from kestrel.cluster.actors import Workers
 from kestrel.cluster.catalog import records
 from kestrel.cluster.catalog.records import COORDINATOR, FORECASTS, JOBS, Job
 from kestrel.cluster.context import Context
-from kestrel.cluster.errors import Garbled
+from kestrel.cluster.errors import Garbled, Rejected
 from kestrel.cluster.etcd import Entry, Leadership, Mirror, campaign
 from kestrel.cluster.jobs.execution import Execution
+from kestrel.cluster.jobs.reach import Missing, Reach
 from kestrel.cluster.jobs.roster import Roster
 from kestrel.cluster.jobs.standby import stand_by
 from kestrel.cluster.membership import HEAD_KEY
@@ -34,6 +35,8 @@ _CUT_OFF_SECONDS = 8.0
 _HOLD_BACK_SECONDS = 1.0
 #: One host's loss should not take both Ray's head and the coordinator, so other hosts get this long to take the seat.
 _BESIDE_THE_HEAD_SECONDS = 3.0
+#: A node that misses some of the others gives a start even to that one.
+_HALF_CONNECTED_SECONDS = 5.0
 
 
 def serve(context: Context) -> None:
@@ -50,12 +53,16 @@ def serve(context: Context) -> None:
     is_beside_the_head = head and head.value["host"] == context.node.host and len(context.config.hosts) > 2
     handicap = _BESIDE_THE_HEAD_SECONDS if is_beside_the_head else 0.0
 
+    reach = Reach(context)
+
     def hold_back(former: dict) -> float:
+        if reach.is_cut_off_too:
+            return handicap + _HALF_CONNECTED_SECONDS
         return handicap + (_HOLD_BACK_SECONDS if former["node"] in mates else 0.0)
 
     # One for each control host is enough.
     if context.node == context.config.nodes_on(context.node.host)[0]:
-        threading.Thread(target=stand_by, args=(context, elected), name="standby", daemon=True).start()
+        threading.Thread(target=stand_by, args=(context, reach, elected), name="standby", daemon=True).start()
     try:
         context.stop.wait(handicap)
         leadership = campaign(context.session, COORDINATOR, candidate, context.stop, hold_back)
@@ -64,11 +71,11 @@ def serve(context: Context) -> None:
     if leadership:
         log.info("%s is the coordinator", context.node.name)
         try:
-            _Coordinator(context, leadership).serve()
+            is_half_connected = _Coordinator(context, leadership).serve()
         finally:
             with contextlib.suppress(UnavailableError):  # Then its next campaign finds the key its own.
                 leadership.resign()
-        context.stop.wait(_HOLD_BACK_SECONDS)
+        context.stop.wait(_HALF_CONNECTED_SECONDS if is_half_connected else _HOLD_BACK_SECONDS)
 
 
 class _Coordinator:
@@ -78,6 +85,7 @@ class _Coordinator:
             context.config.store_client(), partial(Roster, context.etcd), Workers
         )
         self._execution = Execution(context, leadership, self._detector)
+        self._missing = Missing(context, leadership, self._detector)
         self._has_left = False
         #: The jobs as they were last looked at, and the id of the one that came first.
         self._first: tuple[object, str | None] = (None, None)
@@ -86,8 +94,10 @@ class _Coordinator:
         self._jobs = Mirror(context.etcd, JOBS, resumes=False)
         self._forecasts = Mirror(context.etcd, FORECASTS)
 
-    def serve(self) -> None:
+    def serve(self) -> bool:
+        """Returns whether it missed some nodes as it left."""
         threading.Thread(target=self._serve_forecasts, name="forecasts", daemon=True).start()
+        threading.Thread(target=self._tell_of_missed_nodes, name="missed", daemon=True).start()
         try:
             while not self._must_leave():
                 if job := self._jobs.wait(records.next_job, timeout=0.5):
@@ -95,6 +105,7 @@ class _Coordinator:
                         self._run(job)
                     # Until the mirror shows what became of it, it would seem to need running again.
                     self._jobs.wait(lambda entries, job=job: records.next_job(entries) != job, timeout=0.5)
+            return bool(self._missing.told)
         finally:
             log.info("no longer coordinating; cut off for %.0f s", self._detector.seconds_cut_off())
             self._has_left = True
@@ -143,6 +154,11 @@ class _Coordinator:
             entry = self._context.etcd.get(JOBS + job.id)
             if entry and (now := Job.decode(entry)).is_active and now.run == job.run:
                 self._execution.fail(now, _reason(error))
+
+    def _tell_of_missed_nodes(self) -> None:
+        while not self._context.stop.wait(0.5) and not self._has_left:
+            with contextlib.suppress(UnavailableError, Rejected):
+                self._missing.tell()
 
     def _serve_forecasts(self) -> None:
         while not self._has_left:

@@ -460,7 +460,7 @@ def _explain(failure: dict, snapshot: Snapshot) -> str:
             shard = snapshot.shards[index]
             return (
                 f"no copy of {shard.folder}/{shard.file.name}, part of batch {shard.batch} of dataset {dataset}, "
-                f"can be read (it was on {' and '.join(shard.file.nodes)}): bring one of them back and run the "
-                "job again, or drop the batch, ingest it again, and run under a new job id"
+                f"can be read (it was on {' and '.join(shard.file.nodes)}): bring one of them back, or mend the "
+                "network to it, and run the job again"
             )
     return explain(failure)

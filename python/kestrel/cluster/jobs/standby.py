@@ -1,4 +1,4 @@
-"""Unseats a coordinator that has fallen silent, without waiting for its lease.
+"""Unseats a coordinator that has fallen silent or is cut off from some nodes, without waiting for its lease.
 
 Leases are long, because a busy disk can stall etcd for seconds, and a lease that expires meanwhile
 costs its node's worker. A mistake here is cheap and safe: all that a coordinator writes is fenced by
@@ -14,6 +14,7 @@ import threading
 from kestrel.cluster.catalog.records import COORDINATOR
 from kestrel.cluster.context import Context
 from kestrel.cluster.etcd import Created, Delete, Mirror
+from kestrel.cluster.jobs.reach import MISSED, Reach
 from kestrel.errors import UnavailableError
 
 log = logging.getLogger(__name__)
@@ -24,7 +25,7 @@ _INTERVAL_SECONDS = 0.25
 _REST_SECONDS = 30.0
 
 
-def stand_by(context: Context, done: threading.Event) -> None:
+def stand_by(context: Context, reach: Reach, done: threading.Event) -> None:
     """Watches over the coordinator until `done`."""
     config, store = context.config, context.config.store_client()
     control_nodes = [config.nodes_on(host.name)[:1] for host in config.control_hosts]
@@ -33,17 +34,26 @@ def stand_by(context: Context, done: threading.Event) -> None:
     def answers(nodes: list) -> list[bool]:
         return store.ping([(node.name, node.endpoint) for node in nodes], _SILENCE_SECONDS)
 
+    def is_silent(name: str) -> bool:
+        if not (leader := config.nodes.get(name)) or answers([leader])[0]:
+            return False
+        leader_answers, *others_answer = answers([leader, *(n for n in others if n.host != leader.host)])
+        return not leader_answers and 2 * sum(others_answer) >= len(others_answer)
+
     with contextlib.closing(Mirror(context.etcd, COORDINATOR)) as seat:
         while not done.wait(_INTERVAL_SECONDS):
-            holder = seat.entries().get(COORDINATOR)
-            leader = holder and config.nodes.get(holder.value["node"])
-            if not leader or leader == context.node or answers([leader])[0]:
+            entries = seat.entries()
+            if (
+                not (holder := entries.get(COORDINATOR))
+                or (name := holder.value["node"]) == context.node.name
+            ):
                 continue
-            leader_answers, *others_answer = answers([leader, *(n for n in others if n.host != leader.host)])
-            if not leader_answers and 2 * sum(others_answer) >= len(others_answer):
-                log.warning("unseating %s, which does not answer", leader.name)
-                with contextlib.suppress(UnavailableError):
-                    if context.etcd.txn(
-                        [Created(COORDINATOR, holder.created)], [Delete(COORDINATOR)]
-                    ).succeeded:
-                        done.wait(_REST_SECONDS)
+            with contextlib.suppress(UnavailableError):
+                if is_silent(name):
+                    log.warning("unseating %s, which does not answer", name)
+                elif reach.is_better(holder, entries.get(MISSED)):
+                    log.warning("unseating %s, which is cut off from nodes that answer here", name)
+                else:
+                    continue
+                if context.etcd.txn([Created(COORDINATOR, holder.created)], [Delete(COORDINATOR)]).succeeded:
+                    done.wait(_REST_SECONDS)
