@@ -15,6 +15,7 @@ import pytest
 from deltalake import DeltaTable, write_deltalake
 from kestrel import errors
 from kestrel.datasets import cards
+from kestrel.io import inputs
 
 from tests import signed
 
@@ -57,6 +58,8 @@ def test_a_result_equals_that_of_one_process_and_every_reader_takes_it(sandbox, 
     stored = sandbox.s3.bucket().objects.filter(Prefix="whole/run-")
     assert report["result_bytes"] == sum(each.size for each in stored)
     require_nothing_held(sandbox)
+    assert report["points_digest"]
+    sandbox.run("score", out, points, "--points", points)
 
     # What a rival that was killed may leave is no part of the result, and the next run removes it.
     bucket, stray = sandbox.s3.bucket(), f"run-{'0' * 16}-home-rows-0.parquet"
@@ -89,6 +92,10 @@ def test_python_runs_a_job_on_a_shared_disk(sandbox, tmp_path):
     assert done.stdout.split() == [kestrel.knn(matrix, 5).report["digest"], "9000"]
     assert len(pq.read_table(tmp_path / "out")) == 9000
     sandbox.run("verify", *paths, tmp_path / "out")
+    assert (
+        json.loads((tmp_path / "out/_report.json").read_text())["points_digest"]
+        == inputs.from_memory(matrix).validate()
+    )
 
 
 def test_one_worker_reads_a_table_and_keeps_the_type_of_its_ids(sandbox, tmp_path):

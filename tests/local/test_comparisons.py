@@ -84,7 +84,7 @@ def test_what_is_new_goes_by_keys_and_not_by_the_numbers_of_rows(tmp_path, colum
 
 
 def searched(folder, metric: str = "euclidean", has_digest: bool = True) -> tuple[np.ndarray, FolderResult]:
-    """Some points and their result. The reports of Ray and of earlier releases have no digest of the points."""
+    """Some points and their result. The reports of earlier releases have no digest of the points."""
     points = np.random.default_rng(0).standard_normal((2000, 4), np.float32)
     np.save(path := folder / "points.npy", points)
     assert cli.main(["knn", str(path), str(folder / "out"), "--scores", "--quiet", f"--metric={metric}"]) == 0

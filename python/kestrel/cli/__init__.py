@@ -6,6 +6,7 @@ Every module is imported at each start, so they import anything heavy inside `ru
 """
 
 import argparse
+import codecs
 import errno
 import importlib
 import io
@@ -110,14 +111,19 @@ def _fail(message: object, exit_code: int) -> int:
     return exit_code
 
 
+def _as_utf8(error: UnicodeEncodeError) -> tuple[bytes, int]:
+    """A letter that the locale lacks is printed in UTF-8, and a path that is not UTF-8 as its bytes."""
+    return error.object[error.start : error.end].encode(errors="surrogateescape"), error.end
+
+
 def main(argv: list[str] | None = None) -> int:
     """Runs one command. With KESTREL_TRACEBACK set, errors keep their tracebacks."""
     # Commands have threads of their own, and OpenBLAS's would spin on every core as NumPy loads.
     os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
     arguments = _parser().parse_args(argv)
-    if isinstance(sys.stdout, io.TextIOWrapper) and sys.stdout.errors == "strict":
-        # A path that is not UTF-8 is then printed as its bytes, as it is under the C locale.
-        sys.stdout.reconfigure(errors="surrogateescape")
+    if isinstance(sys.stdout, io.TextIOWrapper) and sys.stdout.errors in ("strict", "surrogateescape"):
+        codecs.register_error("kestrel", _as_utf8)
+        sys.stdout.reconfigure(errors="kestrel")
     if os.environ.get("KESTREL_TRACEBACK"):
         return arguments.run(arguments) or 0
     try:

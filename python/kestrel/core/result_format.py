@@ -8,6 +8,8 @@ from kestrel.core.options import JobOptions
 from kestrel.errors import InputError
 
 REPORT_NAME = "_report.json"
+#: Two reports that agree in these have the same answer, since scores follow from the lists of neighbours.
+ANSWER_FIELDS = ("digest", "points", "queries", "k", "metric", "id_type", "scores", "duplicate_groups")
 #: The type of the ids in every file that a task writes. A negative id is held as its two's complement.
 ENGINE_ID_TYPE = "uint64"
 

@@ -20,7 +20,7 @@ import pyarrow.parquet as pq
 from kestrel import _native
 from kestrel.core.parallel import FILES_AT_ONCE, in_parallel
 from kestrel.errors import InputError, WrongResultError
-from kestrel.io import keys
+from kestrel.io import drift, keys
 from kestrel.io.columns import find, of_kept
 from kestrel.io.kept_types import cast_to, kept_type, plain_type, with_children
 from kestrel.io.lake import store
@@ -99,10 +99,8 @@ class KeptColumns:
         `check_unchanged` is given a file's number after it is read, if more is known of it than its pinned version.
         """
         names, urls = _names(keep, id_column, has_key), [file.object.url for file in files]
-        first, *others = in_parallel(lambda file: _schema_of_file(file, names), files, REQUESTS_AT_ONCE)
-        for schema, url in zip(others, urls[1:], strict=True):
-            if difference := describe_difference(types_of(first), types_of(schema), urls[0], url):
-                raise InputError(f"{difference}; give it one type")
+        schemas = list(in_parallel(lambda file: _schema_of_file(file, names), files, REQUESTS_AT_ONCE))
+        schema = _widest_schema(schemas, urls)
 
         def read() -> Iterator[pa.Table]:
             for number, (file, first_id) in enumerate(zip(files, first_ids, strict=True)):
@@ -117,14 +115,14 @@ class KeptColumns:
                         ids = np.arange(first_id, stop, dtype="u8") if is_numbered else batch.columns[-1]
                         if not is_numbered and pa.types.is_duration(ids.type):
                             ids = ids.cast(pa.int64())  # Parquet holds them so, and so the engine reads them.
-                        yield _piece(ids, batch.columns[: len(names)], first)
+                        yield _piece(ids, batch.columns[: len(names)], schema)
                         first_id = stop
                 except Exception:
                     check_unchanged(number)
                     raise
                 check_unchanged(number)
 
-        return cls(first, next(iter(names)) if has_key else None, read)
+        return cls(schema, next(iter(names)) if has_key else None, read)
 
     @classmethod
     def of_table(
@@ -217,6 +215,22 @@ def describe_difference(first: dict, second: dict, first_owner: str, second_owne
         if second[name] != kind:
             return f"column {name!r} is {kind} in {first_owner}, but {second[name]} in {second_owner}"
     return None
+
+
+def _widest_schema(schemas: Sequence[pa.Schema], owners: Sequence[str]) -> pa.Schema:
+    """A table may have widened a column since its older files were written."""
+    all_types = list(map(types_of, schemas))
+    widest = drift.widest(all_types)
+    for types, owner in zip(all_types, owners, strict=True):
+        for name, kind in widest.items():
+            if not drift.holds(kind, types[name]):
+                other = owners[[each[name] for each in all_types].index(kind)]
+                raise InputError(
+                    f"{describe_difference({name: kind}, types, other, owner)}; give it one type"
+                )
+    return drift.schema_in(
+        schemas[0], {name: kind for name, kind in widest.items() if kind != all_types[0][name]}
+    )
 
 
 def _names(keep: Sequence[str], id_column: str, has_key: bool) -> dict[str, str]:

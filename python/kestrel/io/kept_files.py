@@ -79,6 +79,27 @@ def numbered_digest(points: "Input", first_id: int = 0) -> str:
     return f"{sum(in_parallel(of_run, range(0, points.rows, step), 4)) % 2**128:032x}"
 
 
+def digest_of_values(path: Path, names: Iterable[str]) -> int:
+    """Of these columns of a result's file, each value with its row's id. Those of several files add up, in 64 bits."""
+    import numpy as np
+    import pyarrow as pa
+    import pyarrow.compute as pc
+    import pyarrow.parquet as pq
+
+    from kestrel.core.text import texts
+    from kestrel.io import keys
+
+    total, text = 0, pa.large_string()
+    with pq.ParquetFile(path) as file:
+        for batch in file.iter_batches(columns=["id", *names]):
+            for name in names:
+                values = pa.array(texts(pa.chunked_array([batch[name]])), text)
+                parts = batch["id"], pa.scalar(name), batch[name].is_null(), values, pa.scalar(" ")
+                cells = pc.binary_join_element_wise(*(part.cast(text) for part in parts))
+                total += int(keys.hashes(cells).sum(dtype=np.uint64))
+    return total
+
+
 def first_row_number(digest: str) -> int:
     """The id of the first row of a batch whose rows are numbered.
 

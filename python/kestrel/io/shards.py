@@ -296,7 +296,7 @@ class JobInput:
         self._shards: list[tuple[PinnedInput, int]] = []
         #: The size of each shard.
         self.shard_rows: list[int] = []
-        #: By shard, a digest of the rows that were loaded, if only an ETag vouches for some file of their input.
+        #: By shard, a digest of the rows that were loaded.
         self.digests: dict[int, int] = {}
 
     def cut(self, workers: int) -> None:
@@ -318,26 +318,30 @@ class JobInput:
         """See `PinnedInput.load`."""
         owner, number = self._shards[shard]
         data = owner.load(number)
-        if not owner.contents.has_all:
-            self.record(shard, _native.shard_digest(data, 0))
+        self.record(shard, _native.shard_digest(data, 0))
         return data
+
+    def may_change_unseen(self, shard: int) -> bool:
+        """Whether only an ETag vouches for some file of its input."""
+        return not self._shards[shard][0].contents.has_all
 
     def record(self, shard: int, digest: int) -> None:
         """Adds to `digests`. Raises `InputError` if the shard had other rows at another time."""
         if self.digests.setdefault(shard, digest) != digest:
             raise InputError(f"{self.describe(shard)} was changed while it was in use; start again")
 
-    def row_digests(self) -> list[int]:
-        """The sum of the `digests` of each input, however it was cut. It loads the shards that lack theirs."""
+    def digest_of(self, owner: PinnedInput) -> int:
+        """The sum of the `digests` of one input, however it was cut. It loads the shards that lack theirs."""
         if not self._shards:
             self.cut(1)
-        owners = {shard: owner for shard, (owner, _) in enumerate(self._shards) if not owner.contents.has_all}
-        for _ in in_parallel(self.load, sorted(owners.keys() - self.digests.keys()), _SHARDS_AT_ONCE):
+        shards = {shard for shard, (each, _) in enumerate(self._shards) if each is owner}
+        for _ in in_parallel(self.load, sorted(shards - self.digests.keys()), _SHARDS_AT_ONCE):
             pass
-        return [
-            sum(self.digests[shard] for shard, owner in owners.items() if owner is each) % 2**128
-            for each in self.inputs
-        ]
+        return sum(self.digests[shard] for shard in shards) % 2**128
+
+    def row_digests(self) -> list[int]:
+        """That for each input, or 0 if its fingerprint covers its bytes."""
+        return [0 if each.contents.has_all else self.digest_of(each) for each in self.inputs]
 
     def describe(self, shard: int) -> str:
         """See `PinnedInput.describe`."""

@@ -21,8 +21,9 @@ from kestrel import _native
 from kestrel.core.files import sync, sync_folders_above
 from kestrel.core.parallel import in_parallel
 from kestrel.core.private_folder import PrivateFolder
-from kestrel.core.result_format import REPORT_NAME
+from kestrel.core.result_format import ANSWER_FIELDS, REPORT_NAME
 from kestrel.errors import ConflictError, KestrelError, StorageError, UnavailableError
+from kestrel.io import kept_files
 from kestrel.io.lake import integrity, manifest, store
 
 #: Marks a stage as one, since a stranger could give a stage's name to any folder beside it.
@@ -145,15 +146,22 @@ def _stage_for_bucket(url: str) -> Iterator[Path]:
         files = sorted(Path(stage).iterdir())
         if not _has_all_rows(Path(stage)):
             raise _disturbed(url)
-        rows = [file for file in files if file.name != REPORT_NAME]
-        contents = hashlib.sha256("".join(in_parallel(_describe, rows)).encode()).hexdigest()[:32]
-        with manifest.new_result(url, contents) as put:
-            list(in_parallel(lambda path: put(path.name, path), files))
+        key = _answer_key(Path(stage))
+        try:
+            with manifest.new_result(url, key) as put:
+                list(in_parallel(lambda path: put(path.name, path), files))
+        except ConflictError:
+            if not manifest.Output(store.locate(url)).committed(key):
+                raise
 
 
-def _describe(path: Path) -> str:
-    with open(path, "rb") as file:
-        return f"{path.name} {hashlib.file_digest(file, 'sha256').hexdigest()}\n"
+def _answer_key(stage: Path) -> str:
+    """Equal for two results with the same rows, however `--memory` has divided those among files."""
+    report = json.loads((stage / REPORT_NAME).read_bytes())
+    files = stage.glob("*.parquet") if report.get("kept") else ()
+    kept = sum(in_parallel(lambda file: kept_files.digest_of_values(file, report["kept"]), files)) % 2**64
+    answer = [report.get(name) for name in (*ANSWER_FIELDS, "radius", "points_digest", "kept")]
+    return hashlib.sha256(json.dumps([answer, kept]).encode()).hexdigest()[:32]
 
 
 def _refuse_existing(out: Path) -> None:

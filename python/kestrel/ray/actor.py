@@ -156,7 +156,8 @@ class JobWorker(TaskRunner):
     def _load_shard(self, shard: int) -> _native.Blob:
         """The keeper hears of the digest first, since what is made of these rows may outlive this worker and its driver."""
         data = self._config.input.load(shard)
-        if (digest := self._config.input.digests.get(shard)) is not None:
+        if self._config.input.may_change_unseen(shard):
+            digest = self._config.input.digests[shard]
             # Without a keeper, no other driver will come.
             with contextlib.suppress(RayActorError, ActorUnschedulableError):
                 ray.get(self._config.keeper.note_loaded.remote(shard, digest))
@@ -179,7 +180,7 @@ class JobWorker(TaskRunner):
     def reread_input(self) -> dict[int, int]:
         """The digests of the shards that it has loaded. Raises `InputError` if one has other rows by now."""
         digests = self._config.input.digests.copy()
-        for shard in digests:
+        for shard in filter(self._config.input.may_change_unseen, digests):
             self._config.input.load(shard)
         return digests
 

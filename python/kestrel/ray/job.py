@@ -14,7 +14,7 @@ from concurrent import futures
 
 from kestrel import _native
 from kestrel.core.options import JobOptions
-from kestrel.core.result_format import id_of, with_id_type
+from kestrel.core.result_format import ANSWER_FIELDS, id_of, with_id_type
 from kestrel.errors import ConflictError, InputError, JobFailedError
 from kestrel.io.kept import KeptColumns, types_of
 from kestrel.io.lake import aws, store
@@ -44,8 +44,6 @@ _GROWTH_MIN, _REPLICATION_WASTED_MAX = 2, 0.15
 _PROGRESS_SECONDS = 0.2
 #: How often a schedule may be taken up again because results were lost on their way to the store.
 _TURNS_MAX = 16
-#: Two reports that agree in these have the same answer, since scores follow from the lists of neighbours.
-_ANSWER_FIELDS = ("digest", "points", "queries", "k", "metric", "id_type", "scores", "duplicate_groups")
 
 
 def run_job(
@@ -136,7 +134,7 @@ def run_job(
             found = with_id_type(search(lambda: False, uploads=False)[0], source.id_type) | identity
         finally:
             output.abandon()
-        if any(found.get(name) != earlier.report.get(name) for name in _ANSWER_FIELDS):
+        if any(found.get(name) != earlier.report.get(name) for name in ANSWER_FIELDS):
             raise output.taken_by(earlier)
         if output.committed(earlier.report["job_key"]) != earlier.report:
             raise output.removed()
@@ -172,6 +170,7 @@ def run_job(
         "job_key": job_key,
         **identity,
         "input_digest": input_digest(),
+        "points_digest": f"{source.digest_of(source.points):032x}",
         # The schedule counts the workers' copies, which end with the job.
         "result_bytes": sum(sizes.values()),
         "checksums": {name: file.checksum for name, file in sorted(stored.items())},

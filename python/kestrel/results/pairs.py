@@ -73,4 +73,6 @@ class Pairs:
             )
             offsets = offsets + np.arange(len(offsets))
         shape = len(self), len(self.point_ids)
-        return csr_array((distances, rows, offsets), shape=shape, copy=not self.is_self_join)
+        index_type = np.int32 if max(len(rows), *shape) < 2**31 else np.int64
+        indices = (each.astype(index_type, copy=False) for each in (rows, offsets))
+        return csr_array((distances, *indices), shape=shape, copy=not self.is_self_join)

@@ -273,11 +273,7 @@ def check_folder(
             also = f"; if the input was rounded to float32, {other}" * (str(other) != str(fault))
             raise WrongResultError(f"{fault}{also}") from None
     if names := _kept_sources(rows, columns[0], _other_columns(out), report):
-        types = (
-            [report["kept"].get(name, "") for name in names]
-            if "batches" in report and report.get("kept")
-            else []
-        )
+        types = [report["kept"].get(name, "") for name in names] if report.get("kept") else []
         given = [_KeptValues(piece, list(names.values()), types) for piece in rows]
         with naming_ids(claims.is_signed):
             check_kept(given, [_KeptValues(piece, list(names)) for piece in results], list(names))
@@ -302,13 +298,15 @@ def _columns_of(
 
 
 def kept_names(out: str | os.PathLike) -> list[str]:
-    """The columns that a result's report says it keeps."""
-    return typed_as(kept := _report(out).get("kept", {}), kept)
+    """The columns of its input that a result's report says it keeps. A key called `key` came from the ids."""
+    kept = (report := _report(out)).get("kept", {})
+    return typed_as((name for name in kept if not name == report.get("key") == KEY_NAME), kept)
 
 
 def _other_columns(out: str | os.PathLike) -> list[str]:
-    """Those, and any others that its files have beside their own."""
-    names = kept_names(out)
+    """The columns that its report or its files have beside their own."""
+    kept = _report(out).get("kept", {})
+    names = typed_as(kept, kept)
     for path in _files(Path(out)):
         names += _schema(path).names
     return [name for name in dict.fromkeys(names) if name not in RESERVED_NAMES]

@@ -1,4 +1,4 @@
-"""Sound requests in one process that are refused, or end in another library's error."""
+"""Sound but unusual requests to one process."""
 
 import os
 import subprocess
@@ -12,7 +12,6 @@ from sklearn.utils import check_array
 
 from tests.cluster.conftest import Rig
 from tests.cluster.jobs.conftest import Failpoints
-from tests.known.marks import known, known_but_not_run
 
 
 def start(*arguments, **env: str) -> subprocess.Popen:
@@ -25,7 +24,6 @@ def require_success(process: subprocess.Popen) -> None:
     assert process.returncode == 0, errors
 
 
-@known("the list is printed strictly in the locale's encoding")
 def test_outliers_prints_a_letter_that_the_locale_lacks(tmp_path):
     pq.write_table(
         Rig.points(50).append_column("shop", [["Bäckerei"] * 50]), feed := tmp_path / "feed.parquet"
@@ -34,14 +32,12 @@ def test_outliers_prints_a_letter_that_the_locale_lacks(tmp_path):
     require_success(start("outliers", tmp_path / "out", LC_ALL="C", PYTHONUTF8="0", PYTHONCOERCECLOCALE="0"))
 
 
-@known("its indices are always int64")
 def test_scikit_learns_spectral_methods_can_take_a_radius_graph():
     points = np.random.default_rng(0).random((50, 2), np.float32)
     graph = kestrel.Index(points).within(radius=0.5).to_sparse()
     check_array(graph, accept_sparse=True, accept_large_sparse=False)
 
 
-@known("a kept column must have one type in all files, whatever the table says")
 def test_a_column_that_an_iceberg_table_has_widened_can_be_kept(tmp_path):
     from pyiceberg.catalog.sql import SqlCatalog
     from pyiceberg.types import LongType
@@ -54,9 +50,10 @@ def test_a_column_that_an_iceberg_table_has_widened_can_be_kept(tmp_path):
     table.update_schema().update_column("amount", LongType()).commit()
     table.append(Rig.points(30, 30).drop_columns("id").append_column("amount", [range(30)]))
     require_success(start("knn", table.metadata_location, tmp_path / "out", "--keep=amount"))
+    require_success(start("verify", table.metadata_location, tmp_path / "out"))
+    assert pq.read_table(tmp_path / "out")["amount"].sort() == pa.chunked_array([sorted([*range(30)] * 2)])
 
 
-@known("without `--ray`, the loser of a race is not compared with the winner")
 def test_the_slower_of_two_equal_jobs_for_one_prefix_succeeds(s3, tmp_path):
     pq.write_table(Rig.points(50).append_column("card", [range(50)]), feed := tmp_path / "feed.parquet")
     job, failpoints = ("knn", feed, "s3://lake/out", "--keep=card"), Failpoints(tmp_path / "failpoints")
@@ -71,17 +68,19 @@ def test_the_slower_of_two_equal_jobs_for_one_prefix_succeeds(s3, tmp_path):
     require_success(slower)
 
 
-@known_but_not_run("a result that is divided into other files counts as another job's")
 def test_a_job_with_more_memory_mends_its_result_in_a_bucket(s3, tmp_path):
-    np.save(tmp_path / "points.npy", np.random.default_rng(0).random((600_000, 2), np.float32))
-    job = ("knn", tmp_path / "points.npy", out := "s3://lake/out", "--threads=2")
+    points, cards, feed = Rig.points(600_000, dim=2), np.arange(600_000), tmp_path / "feed.parquet"
+    pq.write_table(points.append_column("card", [cards]), feed)
+    job = ("knn", feed, out := "s3://lake/out", "--threads=2", "--keep=card")
     require_success(start(*job, "--memory=200MiB"))
     s3.remove(out, {min(name for name in s3.names(out) if name.endswith(".parquet") and name[0] != "_")})
+    pq.write_table(points.append_column("card", [np.roll(cards, 1)]), feed)
+    assert "other input" in start(*job).communicate()[1]
+    pq.write_table(points.append_column("card", [cards]), feed)
     require_success(start(*job, "--memory=4GiB"))
     require_success(start("neighbors", out, 0))
 
 
-@known("`verify` takes the feature for the result's column of keys, and leaves it out")
 def test_verify_accepts_a_csv_with_keys_and_a_feature_called_key(tmp_path):
     rows = (f"t{number},{x},{y}" for number, (x, y) in enumerate(np.random.default_rng(0).random((50, 2))))
     (feed := tmp_path / "feed.csv").write_text("\n".join(["id,key,y", *rows, ""]))
