@@ -70,14 +70,16 @@ def assemble(entries: Iterable[Entry]) -> dict[str, Member]:
             actor = (worker.value["actor"], worker.value["pid"]) if ours else ("", 0)
             known, _ = schema.split(Member, entry.value)
             member = Member(name, **known, incarnation=entry.created, worker=actor[0], worker_pid=actor[1])
-            found[name] = _placed(member, recorded)
+            found[name] = _placed(member, recorded, recorded.has_heard(entry.value.get("file", "")))
     return found
 
 
-def _placed(member: Member, recorded: Topology) -> Member:
+def _placed(member: Member, recorded: Topology, is_heard: bool) -> Member:
     """A node announces what held when it joined. That may make the rule stricter than the record's, but never weaker."""
     if not recorded.hosts:
         return member
+    if not is_heard:  # Another node joined at the same moment, and this one is about to offer its file again.
+        return member._replace(rack="", copies=max(member.copies, recorded.copies))
     return member._replace(
         rack=recorded.racks.get(member.host, member.rack) if recorded.rack_count else "",
         copies=max(member.copies, recorded.copies),

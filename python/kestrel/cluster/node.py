@@ -171,10 +171,13 @@ class NodeProcess:
             self._set_serving(True)
             record = {"host": node.host, "endpoint": node.endpoint, "pid": os.getpid(), "dir": str(node.dir)}
             record |= {"cores": node.cores, "memory": node.memory, "config": str(config.path)}
-            recorded = topology.read(etcd)
+            recorded, proposal = topology.read(etcd), topology.Proposal.of(config)
             record |= {"rack": recorded.racks.get(node.host, ""), "copyset": config.copyset(node.host)}
-            record |= {"copies": config.settings.copies, "copy_racks": 2 if recorded.rack_count > 1 else 1}
-            record |= {"spare_cores": self._spare_cores}
+            record |= {
+                "copies": config.settings.copies,
+                "copy_racks": min(2, len({*proposal.racks.values()})),
+            }
+            record |= {"spare_cores": self._spare_cores, "file": proposal.digest}
             # The lease shows that this is still the catalog to which the node has reported its orphans.
             joins = [Put(NODES + node.name, record, context.session.id), Delete(keys.unheard(node.name))]
             same_era = (

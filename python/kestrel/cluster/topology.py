@@ -2,7 +2,11 @@
 
 Every machine has its own `cluster.toml`, and those differ after `add-host` or during a rolling restart. So a file only
 proposes, as a node joins (see `enrolment`), and this record decides. A host never leaves it, and keeps its place in the
-order. journal/designs/topology.md has the reasons.
+order.
+
+Nothing shows which of two files is the newer. So a host has a rack only if the files of all running nodes agree on it.
+While one of those files is right, two hosts of one rack therefore never count as being in two.
+journal/designs/topology.md has the reasons.
 """
 
 from __future__ import annotations
@@ -11,9 +15,10 @@ import hashlib
 import json
 import time
 from collections import defaultdict
-from collections.abc import Collection, Mapping
+from collections.abc import Collection, Mapping, Sequence
 from dataclasses import asdict, dataclass, field, replace
 from functools import cached_property, lru_cache
+from itertools import combinations
 from pathlib import Path
 from typing import Any, NamedTuple
 
@@ -24,8 +29,11 @@ from kestrel.cluster.packing import pack, unpack
 
 #: It begins as the nodes' own keys do, so that one range or one watch gives both at the same revision.
 KEY = "members/nodes-topology"
-#: How many earlier files the record can recognise.
-_FILES_REMEMBERED = 100
+#: In place of a file's digest, for the racks that nodes of an earlier release announce.
+_ANNOUNCED = "announced"
+
+#: By host.
+Racks = Mapping[str, str]
 
 
 class Proposal(NamedTuple):
@@ -42,7 +50,9 @@ class Proposal(NamedTuple):
 
     @property
     def digest(self) -> str:
-        """Stands for its hosts and their racks."""
+        """Stands for its hosts and their racks. Empty if it names none."""
+        if not any(self.racks.values()):
+            return ""
         return hashlib.sha256(json.dumps(sorted(self.racks.items())).encode()).hexdigest()[:12]
 
 
@@ -54,12 +64,10 @@ class Topology:
     hosts: Mapping[str, Host] = field(default_factory=dict)
     nodes: Mapping[str, Node] = field(default_factory=dict)
     copies: int = 2
-    #: Rises whenever `copies` or a host's rack changes. It is no revision, since a restore sets those back.
+    #: Rises whenever `copies` or `files` change. It is no revision, since a restore sets those back.
     version: int = 0
-    #: The digests of the proposals that it has taken. A file that has one of them has no news.
-    taken: tuple[str, ...] = ()
-    #: The hosts that last started with a file that names no racks, although the record does.
-    rackless: frozenset[str] = frozenset()
+    #: By digest, the racks of each file that was in use when a node last joined.
+    files: Mapping[str, Racks] = field(default_factory=dict)
 
     @staticmethod
     def of(entry: Entry | None) -> Topology:
@@ -75,8 +83,8 @@ class Topology:
         """As etcd and the nodes' disks hold it."""
         hosts = [asdict(host) | {"dir": str(host.dir)} for host in self.hosts.values()]
         nodes = [asdict(node) | {"dir": str(node.dir)} for node in self.nodes.values()]
-        rest = {"copies": self.copies, "version": self.version, "taken": self.taken}
-        return {"packed": pack({"hosts": hosts, "nodes": nodes, "rackless": sorted(self.rackless), **rest})}
+        rest = {"copies": self.copies, "version": self.version, "files": self.files}
+        return {"packed": pack({"hosts": hosts, "nodes": nodes, **rest})}
 
     @cached_property
     def racks(self) -> dict[str, str]:
@@ -85,70 +93,46 @@ class Topology:
 
     @cached_property
     def rack_count(self) -> int:
-        """How many racks are named."""
-        return len({*self.racks.values()} - {""})
+        """How many racks are named, here or in any one file."""
+        return max(len({*racks.values()} - {""}) for racks in (self.racks, *self.files.values()))
 
     def with_file(
-        self, config: Config, host: str, earlier: Proposal | None, running: Collection[str]
+        self, config: Config, host: str, earlier: Proposal | None, running: Collection[Mapping[str, Any]]
     ) -> Topology:
-        """Takes in the file of `host`. `earlier` is what that host's file said when it last joined, if it knows.
+        """Takes in the file of `host`, and forgets those that are no longer in use.
 
-        The racks are given up once all the hosts that are `running` have started with a file that names none.
+        `earlier` is what its file said when it last joined, if it knows. `running` are the other nodes' records.
         """
-        now = Proposal.of(config)
-        is_news = now.digest not in self.taken
-        if any(now.racks.values()):
-            racks, rackless = self._racks_with(now, host, earlier, is_news), self.rackless - {host}
-        elif self.rack_count and not self.rackless | {host} >= {*running}:
-            racks, rackless = self.racks, self.rackless | {host}
-        else:
-            racks, rackless = dict.fromkeys(self.racks, ""), frozenset()
+        now, in_use = Proposal.of(config), {node.get("file") for node in running}
+        files = {digest: racks for digest, racks in self.files.items() if digest in in_use | {now.digest}}
+        if announced := {
+            node["host"]: node["rack"] for node in running if node.get("rack") and "file" not in node
+        }:
+            files = {_ANNOUNCED: announced, **files}
+        if now.digest:
+            files[now.digest] = now.racks
         if earlier is None:
             copies = max(self.copies, now.copies)
         else:
             copies = self.copies if now.copies == earlier.copies else now.copies
-        taken = (*self.taken, now.digest)[-_FILES_REMEMBERED:] if is_news else self.taken
-        # Only the host itself says where it is now.
+        # Only the host itself says at which address it is now.
         hosts = {**_appended(self.hosts, config.hosts), host: config.hosts[host]}
         nodes = {**_appended(self.nodes, config.nodes), **{node.name: node for node in config.nodes_on(host)}}
-        is_same = copies == self.copies and self.racks.items() <= racks.items()
+        is_same = (copies, files) == (self.copies, self.files)
         version = self.version if is_same else max(self.version + 1, int(time.time()))
-        return Topology(_in_racks(hosts, racks), nodes, copies, version, taken, rackless)
+        racks = _overruled(self.racks, _agreed(list(files.values()))) if files else {}
+        return Topology(_in_racks(hosts, racks), nodes, copies, version, files)
 
-    def _racks_with(
-        self, now: Proposal, host: str, earlier: Proposal | None, is_news: bool
-    ) -> dict[str, str]:
-        """Nothing shows how old a file is. So it moves another host only by a fresh edit of what the record says."""
-        racks, before = self.racks, earlier.racks if earlier else {}
-        edits = {
-            name: rack
-            for name, rack in now.racks.items()
-            if name in racks and racks[name] in (before.get(name), rack)
-        }
-        if is_news or _is_renaming(racks, edits):
-            racks = _overruled(racks, edits)
-        placed = [
-            name for name in now.racks if not racks.get(name) or (name == host and not before.get(host))
-        ]
-        racks = racks | {name: _in_recorded_names(name, now.racks, racks) for name in placed}
-        if before.get(host) in (None, "", own := now.racks[host]):
-            return racks
-        # A host that has moved is where its file says. If that has another name for a whole rack, the rack takes it.
-        mates = {racks[name] for name, rack in now.racks.items() if rack == own and name != host}
-        aliases = (
-            mates
-            - {racks[name] for name, rack in now.racks.items() if rack != own}
-            - {*now.racks.values(), ""}
-        )
-        return {name: own if name == host or rack in aliases else rack for name, rack in racks.items()}
+    def has_heard(self, digest: str) -> bool:
+        """Whether the racks allow for the file with this digest."""
+        return not digest or digest in self.files
 
     def merged(self, other: Topology) -> Topology:
         """With all that `other` has and this one lacks, as it does after a restore. The later version has the last word."""
-        older, newer = sorted([other, self], key=lambda each: (each.version, each.rack_count))
-        hosts, racks = _appended(self.hosts, other.hosts), _overruled(older.racks, newer.racks)
-        taken = tuple(dict.fromkeys(self.taken + other.taken)) if newer is other else self.taken
-        nodes = _appended(self.nodes, other.nodes)
-        return Topology(_in_racks(hosts, racks), nodes, newer.copies, newer.version, taken, newer.rackless)
+        older, newer = sorted([other, self], key=lambda each: each.version)
+        hosts, nodes = _appended(self.hosts, other.hosts), _appended(self.nodes, other.nodes)
+        racks = _overruled(older.racks, newer.racks) if newer.files else {}
+        return Topology(_in_racks(hosts, racks), nodes, newer.copies, newer.version, newer.files)
 
     def complete(self, config: Config) -> Config:
         """`config`, followed by the hosts and nodes that its file lacks."""
@@ -182,11 +166,9 @@ def _in_racks(hosts: Mapping[str, Host], racks: Mapping[str, str]) -> dict[str, 
 
 def _overruled(old: Mapping[str, str], new: Mapping[str, str]) -> dict[str, str]:
     """The racks of `new`. A host that only `old` has follows its rack's new name, or one rack would pass for two."""
-    if new and not any(new.values()):
-        return dict.fromkeys([*old, *new], "")
     successors: dict[str, set[str]] = defaultdict(set)
     for host in old.keys() & new.keys():
-        successors[old[host]].add(new[host])
+        successors[old[host]] |= {new[host]} - {""}
 
     def renamed(rack: str) -> str:
         names = successors[rack]
@@ -198,19 +180,20 @@ def _overruled(old: Mapping[str, str], new: Mapping[str, str]) -> dict[str, str]
     return {host: renamed(rack) for host, rack in old.items()} | dict(new)
 
 
-def _is_renaming(recorded: Mapping[str, str], proposed: Mapping[str, str]) -> bool:
-    """Whether both put the same hosts together, of those whose racks both know."""
-    pairs = {(recorded[host], rack) for host, rack in proposed.items() if recorded.get(host)}
-    return len(pairs) == len({old for old, _ in pairs}) == len({new for _, new in pairs})
-
-
-def _in_recorded_names(host: str, proposed: Mapping[str, str], recorded: Mapping[str, str]) -> str:
-    """The record's name for the rack in which a file puts `host`. Empty if that cannot be told."""
-    others = {name: rack for name, rack in proposed.items() if name != host}
-    names = {recorded.get(name, "") for name, rack in others.items() if rack == proposed[host]} - {""}
-    if not names or (proposed[host] in recorded.values() and not _is_renaming(recorded, others)):
-        return proposed[host]
-    return min(names) if len(names) == 1 else ""
+def _agreed(files: Sequence[Racks]) -> dict[str, str]:
+    """Each host's rack, by its name in the last file, or an empty one where the files put it in different racks."""
+    names = {rack: rack for racks in files for rack in racks.values()}
+    for first, second in combinations(files, 2):
+        pairs = {(first[host], second[host]) for host in first.keys() & second.keys()}
+        lasting = {old for old, new in pairs if old == new}
+        # Two names are taken for one rack's if neither keeps any host. A mistake joins two racks, and parts none.
+        for old, new in sorted(pair for pair in pairs if lasting.isdisjoint(pair)):
+            names = {rack: names[new] if name == names[old] else name for rack, name in names.items()}
+    found: dict[str, set[str]] = defaultdict(set)
+    for racks in files:
+        for host, rack in racks.items():
+            found[host].add(names[rack])
+    return {host: min(racks) if len(racks) == 1 else "" for host, racks in found.items()}
 
 
 @lru_cache(maxsize=4)
@@ -221,5 +204,4 @@ def _decode(packed: str) -> Topology:
     value = unpack(packed)
     hosts = {row["name"]: Host(**fields(Host, row)) for row in value["hosts"]}
     nodes = {row["name"]: Node(**fields(Node, row)) for row in value["nodes"]}
-    taken, rackless = tuple(value["taken"]), frozenset(value["rackless"])
-    return Topology(hosts, nodes, value["copies"], value["version"], taken, rackless)
+    return Topology(hosts, nodes, value["copies"], value["version"], value["files"])

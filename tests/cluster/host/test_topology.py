@@ -1,7 +1,7 @@
 """Which cluster file the record of hosts, racks and copies follows, while the hosts' files differ."""
 
 import random
-from itertools import permutations
+from itertools import combinations, permutations
 from pathlib import Path
 
 from kestrel.cluster.config import Config, Host, Node, Settings
@@ -17,42 +17,42 @@ def file(racks: str, copies: int = 2) -> Config:
     return Config(Path("/"), Settings("id", copies=copies), {host.name: host for host in hosts}, nodes)
 
 
-def after(recorded: Topology, now: Config, earlier: Config | None = None, host: str = "h0") -> Topology:
-    """The first three hosts are running."""
-    changed = recorded.with_file(now, host, earlier and Proposal.of(earlier), ["h0", "h1", "h2"])
-    return Topology.decode(changed.encode())
+class Hosts:
+    """The record, and the file with which each host runs."""
+
+    def __init__(self, layout: str = "", copies: int = 2):
+        self.recorded, self.files, self.running = Topology(), {}, {}
+        self.start(layout, *range(len(layout)), copies=copies)
+
+    def start(self, layout: str, *numbers: int, copies: int = 2) -> str:
+        for number in numbers:
+            config, host = file(layout, copies), f"h{number}"
+            self.running.pop(number, None)
+            changed = self.recorded.with_file(config, host, self.files.get(number), self.running.values())
+            self.recorded, self.files[number] = Topology.decode(changed.encode()), Proposal.of(config)
+            assert self.recorded == changed
+            self.running[number] = {"host": host, "file": self.files[number].digest}
+        return "".join(rack or "-" for rack in self.recorded.racks.values())
 
 
-def racks(recorded: Topology) -> str:
-    return "".join(rack or "-" for rack in recorded.racks.values())
-
-
-def test_the_first_host_to_restart_decides_for_all_and_an_old_file_undoes_nothing():
-    for old, new in [(file("---"), file("abc", 3)), (file("aab"), file("xxb")), (file("aaa"), file("aaab"))]:
-        recorded = after(after(Topology(), old), new, old)
-        assert (recorded.copies, recorded.racks) == Proposal.of(new)
-        for earlier in (old, None):  # The host may have lost its disk.
-            later = after(recorded, old, earlier)
-            assert (later.copies, later.racks, later.nodes) == (
-                recorded.copies,
-                recorded.racks,
-                recorded.nodes,
-            )
+def test_new_names_and_copies_count_from_the_first_restart_and_an_old_file_undoes_nothing():
+    for old, new, copies in [("---", "abc", 3), ("aab", "xxb", 2), ("aaa", "aaab", 2)]:
+        hosts = Hosts(old)
+        assert hosts.start(new, 0, copies=copies) == hosts.start(old, 1) == new
+        del hosts.files[2]  # It has lost its disk.
+        assert hosts.start(old, 2) == new and hosts.recorded.copies == copies
 
 
 def test_an_edit_can_take_the_racks_and_the_third_copy_away_again():
-    plain, strict = file("---"), file("abc", 3)
-    recorded = after(after(after(Topology(), plain), strict, plain), file("abcd", 3))
-    for host in ("h0", "h1", "h2"):
-        assert racks(recorded) == "abcd", "not every running host has given them up"
-        recorded = after(recorded, plain, strict, host)
-    assert (racks(recorded), recorded.copies) == ("----", 2)
+    hosts = Hosts("abc", 3)
+    assert hosts.start("---", 0, 1) == "abc", "not every running host has given them up"
+    assert (hosts.start("---", 2), hosts.recorded.copies, hosts.recorded.rack_count) == ("---", 2, 0)
 
 
 def test_a_host_that_the_edited_file_lacks_never_passes_for_another_rack():
-    assert racks(after(after(Topology(), file("aabab")), file("xxb"), file("aab"))) == "xxbxb"
-    assert racks(after(after(Topology(), file("aaba")), file("xyb"), file("aab"))) == "xyb-"
-    assert racks(after(after(Topology(), file("----")), file("abc"), file("---"))) == "abc-"
+    assert Hosts("aabab").start("xxb", 0) == "xxbxb"
+    assert Hosts("aaba").start("xyb", 0) == "yyby"
+    assert Hosts("----").start("abc", 0) == "abc-"
     a, b, unknown = (
         Member(rack, f"in {rack}", "", 0, "", 1, 0, "", 1, "", 0, rack) for rack in ("a", "b", "")
     )
@@ -60,33 +60,52 @@ def test_a_host_that_the_edited_file_lacks_never_passes_for_another_rack():
     assert Redundancy(2, 1).is_met([a, unknown]) and Redundancy(3, 2).is_met([a, b, unknown])
 
 
+def test_a_rack_counts_while_its_only_host_is_down():
+    hosts = Hosts("aaa")
+    hosts.start("aaab", 3)
+    del hosts.running[3]
+    assert hosts.start("aaa", 0) == "aaab" and hosts.recorded.rack_count == 2
+
+
 def test_a_restored_record_catches_up_with_a_nodes_copy_and_an_old_disk_sets_nothing_back():
-    saved = after(Topology(), file("aab"))
-    latest = after(saved, file("xxbc", 3), file("aab"))
+    saved = (hosts := Hosts("aab")).recorded
+    hosts.start("xxbc", 0, copies=3)
+    latest = hosts.recorded
     assert saved.merged(latest) == latest.merged(saved) == Topology().merged(latest) == latest
     assert latest.merged(Topology()) == latest
 
 
-def test_no_old_file_of_another_host_undoes_a_move():
-    old, moved = file("abcab"), file("abcbb")
-    for first, second in permutations([(old, None, "h4"), (moved, None, "h3")]):
-        assert racks(after(after(Topology(), *first), *second)) == "abcbb", "as in an upgrade"
-    recorded = after(after(Topology(), old), moved, old)
-    assert racks(after(recorded, file("abcabc"), None, "h5")) == "abcbbc", "it was issued before the move"
-    assert racks(after(recorded, old, moved, "h2")) == "abcbb", "it was rolled back"
-    assert racks(after(recorded, file("xbcxb"), old, "h4")) == "xbcbb", "it was edited for another reason"
-    renamed = after(after(Topology(), file("abcaba")), file("xbcxbx"), file("abcaba"))
-    assert racks(after(renamed, file("abcaa"), old, "h4")) == "abcaaa", "it has the rack's old name"
+def test_a_host_is_in_no_rack_while_the_files_disagree():
+    hosts = Hosts("abcab")
+    assert hosts.start("abccb", 1) == "abc-b" and hosts.start("abcab", 1) == "abcab", "a typo is corrected"
+    for order in permutations(range(5)):
+        hosts = Hosts("abca")
+        assert hosts.start("abcdd", order[0]) == "abc-d" and hosts.start("abcdd", *order[1:]) == "abcdd"
+    hosts = Hosts()
+    hosts.running = {number: {"host": f"h{number}", "rack": rack} for number, rack in enumerate("abcb")}
+    assert hosts.start("abcab", 4) == "abc-b", "a node of an earlier release says otherwise"
 
 
-def test_the_record_equals_the_files_once_the_hosts_that_moved_have_restarted():
-    for seed in range(300):
+def test_one_rack_never_passes_for_two_while_one_running_host_has_the_right_file():
+    for seed in range(500):
         draw, layouts = random.Random(seed), ["abcabc"]
-        recorded, last = after(Topology(), file(layouts[0])), [layouts[0]] * 6
-        for _ in range(5):
-            moved = "".join(draw.choice("abcd") if draw.random() < 0.4 else rack for rack in layouts[-1])
-            layouts.append(now := draw.choice([moved, moved, draw.choice(layouts)]))
-            for host in draw.sample(range(6), 6):
-                if now[host] != last[host][host] or draw.random() < 0.3:
-                    recorded, last[host] = after(recorded, file(now), file(last[host]), f"h{host}"), now
-            assert racks(recorded) == now, (seed, layouts)
+        hosts = Hosts(layouts[0])
+        for _ in range(4):
+            names = dict(
+                zip("abcde", draw.sample("abcde", 5) if draw.random() < 0.3 else "abcde", strict=True)
+            )
+            now = "".join(
+                draw.choice("abcde") if draw.random() < 0.2 else names[rack] for rack in layouts[-1]
+            )
+            layouts.append(now := now + draw.choice(["", "", *"ad"]))
+            right, *others = draw.sample(range(len(now)), len(now))
+            hosts.start(now, right)
+            for host in draw.choices(others, k=6):
+                hosts.running.pop(draw.choice([*others, *[None] * 9]), None)
+                wrong = ["-" * len(now), "".join(draw.choices("abc", k=len(now)))]
+                seen = hosts.start(draw.choice([each for each in layouts + wrong if len(each) > host]), host)
+                for one, other in combinations(range(len(now)), 2):
+                    assert now[one] != now[other] or len({seen[one], seen[other]} - {"-"}) < 2, seed
+                assert hosts.recorded.rack_count >= len(set(now)), seed
+            if draw.random() < 0.5:
+                assert hosts.start(now, *others) == now, seed

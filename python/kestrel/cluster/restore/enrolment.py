@@ -43,16 +43,18 @@ class Enrolment:
         self._known = Topology()
         self._proposed: Proposal | None = None
 
-    def enrol(self, etcd: Etcd) -> None:
-        """Gives the record whatever it lacks of this node's memory, and once, of its file. Call it before the node joins."""
+    def enrol(self, etcd: Etcd, offers_file: bool = True) -> None:
+        """Gives the record whatever it lacks of this node's memory and its file. Call it before the node joins."""
         with self._lock:
-            known, earlier = (self._known, None) if self._proposed else self._recall()
+            known, earlier = (self._known, self._proposed) if self._proposed else self._recall()
             while True:
                 entry = etcd.get(topology.KEY)
                 old, unchanged = Topology.of(entry), [Modified(topology.KEY, entry.modified if entry else 0)]
                 new = old.merged(known)
-                if not self._proposed:
-                    running = {member.host for member in membership.stores(etcd).values()}
+                if offers_file:
+                    others = {each.key: each.value for each in etcd.list(membership.NODES, fast=True)}
+                    others.pop(membership.NODES + self._node.name, None)
+                    running = list(others.values())
                     new = new.with_file(self._config, self._node.host, earlier, running)
                 if new == old:
                     break
@@ -64,8 +66,10 @@ class Enrolment:
             self._remember()
 
     def follow(self, context: Context) -> None:
-        """Keeps the disk's copy up to date, until the node's stay ends."""
-        mirror = context.membership
+        """Keeps the disk's copy up to date, and the node's file in the record, until the node's stay ends."""
+        mirror, digest = context.membership, Proposal.of(self._config).digest
+        if self._known.files.keys() - {digest}:
+            self.enrol(context.etcd)  # The last nodes with another file may have restarted together.
         seen = self._known
 
         def has_news(_: object) -> bool:
@@ -74,8 +78,8 @@ class Enrolment:
         while not context.stop.is_set():
             if mirror.wait(has_news, timeout=1):
                 seen = mirror.topology()
-                if seen != self._known:
-                    self.enrol(context.etcd)
+                if seen != self._known or not seen.has_heard(digest):
+                    self.enrol(context.etcd, offers_file=not seen.has_heard(digest))
 
     def has_joined_before(self) -> bool:
         """Whether the node's folder shows that it is this cluster's, and no disk that another has used."""
