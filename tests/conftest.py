@@ -191,3 +191,19 @@ def start_machines(tmp_path_factory):
 @pytest.fixture(scope="module")
 def start_module_machines(tmp_path_factory):
     yield from _machines(tmp_path_factory)
+
+
+@pytest.fixture
+def init(tmp_path):
+    """`init(hosts, *options)` gives a `Cluster` that has its files and ports, and never starts."""
+    cluster = Cluster(tmp_path / "cluster")
+
+    def write(hosts: int, *options: str) -> Cluster:
+        cluster.dir.mkdir()
+        place = f"--data-dir={tmp_path}", f"--port={reserve_ports(400, cluster.dir)}"
+        addresses = (f"host{number}=127.0.0.1" for number in range(hosts))
+        cluster.kestrel("init", cluster.dir, *place, *options, "--host", *addresses)
+        return cluster
+
+    yield write
+    shutil.rmtree(cluster.dir)  # Gives its ports back.

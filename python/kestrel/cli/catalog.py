@@ -3,6 +3,8 @@
 import argparse
 import dataclasses
 import json
+import signal
+import sys
 from pathlib import Path
 
 from kestrel.cli.arguments import add_cluster_command, add_cluster_option, connect
@@ -118,13 +120,21 @@ def _this_host(config) -> str:
     """Where all hosts share this machine, the first."""
     from kestrel.cluster.host.supervisor import this_host
 
-    is_local = all(host.ip.startswith("127.") for host in config.control_hosts)
+    is_local = all(host.is_on_loopback for host in config.control_hosts)
     return config.control_hosts[0].name if is_local else this_host(config)
+
+
+def _clean_up_on_signals() -> None:
+    """Lets the command remove its drafts and its copy of the credential, and wake a member that it has paused."""
+    for number in (signal.SIGTERM, signal.SIGHUP):
+        if signal.getsignal(number) == signal.SIG_DFL:
+            signal.signal(number, lambda got, _: sys.exit(128 + got))
 
 
 def _backup(arguments: argparse.Namespace) -> None:
     from kestrel.cluster.restore.backup import backup
 
+    _clean_up_on_signals()
     backup(_config(arguments), arguments.file.absolute())
     print(f"Saved the catalog to {arguments.file} ({units.format_bytes(arguments.file.stat().st_size)}).")
 
@@ -134,8 +144,11 @@ def _restore(arguments: argparse.Namespace) -> None:
 
     config = _config(arguments)
     host = arguments.name or _this_host(config)
+    _clean_up_on_signals()
     is_live = restore(config, host, arguments.source, arguments.without, arguments.overwrite)
     print("The catalog is restored." if is_live else "The catalog is restored once you start the hosts.")
+    if len(config.hosts) > 1 and {each.name for each in config.control_hosts} <= {host, *arguments.without}:
+        print("etcd has one member, and no node joins before it has two: `kestrel etcd add HOST`.")
     print("When all nodes are up, `kestrel orphans` lists the batches and results that are newer.")
 
 
@@ -145,6 +158,7 @@ def _found(arguments: argparse.Namespace) -> None:
     from kestrel.cluster.restore.generation import found
 
     config = _config(arguments)
+    _clean_up_on_signals()
     hosts = found(config, _this_host(config))
     if len(ask_hosts(config, hosts)) < len(hosts):
         print(f"etcd is founded. Its members will be {', '.join(hosts)}, once all of them are started.")
@@ -192,7 +206,7 @@ def _ctl(arguments: argparse.Namespace) -> int:
     if not etcd_members.members(config, catalog).keys() <= config.hosts.keys():
         # Only then, since this command must work while etcd refuses reads.
         config = topology.whole(config, catalog)
-    hosts = list(etcd_members.members(config, catalog))
+    hosts = [host for host in etcd_members.members(config, catalog) if host in config.hosts]
     return min(1, abs(etcd_ctl.etcdctl(config, hosts, arguments.arguments).returncode))
 
 

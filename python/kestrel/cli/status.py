@@ -94,6 +94,8 @@ def _lines(state: dict):
                 yield f"        it cannot start on {member['host']}: {member['failure']}"
         if not all(member["healthy"] or member["failure"] for member in state["etcd"]):
             yield "        if a member's host is gone for good: kestrel etcd replace OLD NEW"
+        if len(state["etcd"]) == 1 < len(state["hosts"]):
+            yield "        no node joins before it has a second member: kestrel etcd add HOST"
     for alarm in state["etcd_alarms"]:
         yield f"ALARM   etcd refuses every write ({alarm}): {ALARM_REMEDIES.get(alarm, 'see its log')}"
     yield f"ray     {'head on ' + state['ray']['head'] if state['ray']['head'] else 'electing a head'}"

@@ -14,6 +14,7 @@ from functools import cached_property
 from pathlib import Path
 
 from kestrel import _native
+from kestrel.cluster import names
 from kestrel.cluster.errors import ConfigError
 from kestrel.cluster.secrets import Secrets
 from kestrel.core.files import write_durably
@@ -76,11 +77,25 @@ class Host:
 
     @cached_property
     def ip(self) -> str:
-        """etcd and Ray listen on numbers, not on names."""
+        """Where the host's own servers listen, which must be a number. Other machines use `whereabouts`."""
         try:
             return socket.gethostbyname(self.address)
         except OSError as error:
             raise ConfigError(f"cannot resolve {self.address}, the address of {self.name}: {error}") from None
+
+    @property
+    def whereabouts(self) -> str:
+        """Where to connect now. It never raises: with a name that is unknown, the connection fails instead."""
+        return names.last_address(self.address) or self.address
+
+    @property
+    def is_on_loopback(self) -> bool:
+        """Whether it is known to share this machine."""
+        return (names.last_address(self.address) or "").startswith("127.")
+
+    def url(self, port: int) -> str:
+        """Of that port at its `whereabouts`."""
+        return f"https://{self.whereabouts}:{port}"
 
 
 @dataclass(frozen=True)

@@ -15,7 +15,7 @@ def explain(what: str, errors: Iterable[StoreError]) -> KestrelError:
     """`what` failed, with the gravest kind among `errors` as its class."""
     errors = list(errors)
     kinds, reasons = {error.kind for error in errors}, "; ".join(str(error) for error in errors[:3])
-    if "denied" in kinds:
+    if kinds == {"denied"}:  # One node alone may have missed a rotation.
         return AccessDeniedError(f"{what} ({reasons}): use this cluster's own secrets")
     if kinds & {"disk-full", "disk"}:
         return StorageError(f"{what} ({reasons}): free or mend those disks, and try again")

@@ -116,7 +116,7 @@ class ActorLauncher:
     def _start(self, member: Member) -> _Starting:
         name = f"{member.name}.{self._epoch}.{os.urandom(4).hex()}"
         if self._config.settings.ray_address:
-            place = f"node:{Config.load(self._config.path).hosts[member.host].ip}"
+            place = f"node:{Config.load(self._config.path).hosts[member.host].whereabouts}"
         else:
             place = ray_launch.host_resource(member.host)
         actor = NodeWorker.options(name=name, lifetime="detached", resources={place: 0.0001}).remote()

@@ -8,6 +8,7 @@ The read-only credential is a folder with `read-token` and `ca.pem` alone.
 
 from __future__ import annotations
 
+import contextlib
 import os
 from functools import cached_property
 from pathlib import Path
@@ -20,6 +21,8 @@ from kestrel.runtime.member import SERVER_NAME
 READ_ONLY_FILES = ("read-token", "ca.pem")
 #: A certificate and its key, which stand in for the authority's key.
 IDENTITY_FILES = ("cert.pem", "key.pem")
+#: The remedy for any fault of a machine's secrets. Copying the administrator's would spread the authority's key.
+REISSUE = "`kestrel issue` this machine its folder again, or give a reader `read-only` again"
 
 
 class Secrets:
@@ -32,6 +35,8 @@ class Secrets:
         """Writes a new authority and new tokens over any that are there, or just a new `read-token`."""
         texts = {"read-token": os.urandom(32).hex()}
         if not read_only:
+            for name in IDENTITY_FILES:  # They would be the old authority's.
+                (self.folder / name).unlink(missing_ok=True)
             certificate, key = _native.new_authority()
             texts |= {"token": os.urandom(32).hex(), "ca.pem": certificate, "ca-key.pem": key}
         for name, text in texts.items():
@@ -39,14 +44,17 @@ class Secrets:
 
     def read(self, name: str) -> str:
         """The text of one file. Raises `ConfigError` if it cannot be read, or is empty and so would admit anyone."""
-        path, remedy = self.folder / name, "copy the cluster's secrets there"
+        path = self.folder / name
         try:
-            text = path.read_text().strip()
+            text, fault = path.read_text().strip(), f"{path} is empty"
         except OSError as error:
-            raise ConfigError(f"cannot read {path}: {error.strerror}; {remedy}") from None
+            text, fault = "", f"cannot read {path}: {error.strerror}"
         # A power cut just after a file was copied can leave it with its length, and only zeros.
         if not text.strip("\0"):
-            raise ConfigError(f"{path} is empty: {remedy}, or `kestrel rotate` them")
+            remedy = (
+                REISSUE if self.is_issued else "put the right file there, or if it is lost, `kestrel rotate`"
+            )
+            raise ConfigError(f"{fault}; {remedy}")
         return text
 
     def has(self, name: str) -> bool:
@@ -60,8 +68,20 @@ class Secrets:
 
     @property
     def is_issued(self) -> bool:
-        """Whether the folder has a certificate in place of the authority's key."""
-        return self.has("cert.pem") and not self.has("ca-key.pem")
+        """Whether the folder goes by a certificate in place of the authority's key."""
+        return not self.has("ca-key.pem") or (self.has("cert.pem") and not self.can_sign)
+
+    @property
+    def can_sign(self) -> bool:
+        """Whether it has the key of its authority. That of an earlier one may have been left behind."""
+        if self.has("ca-key.pem"):
+            import ssl
+
+            with contextlib.suppress(OSError):
+                pair = self.folder / "ca.pem", self.folder / "ca-key.pem"
+                ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER).load_cert_chain(*pair)
+                return True
+        return False
 
     @cached_property
     def token(self) -> str:

@@ -14,8 +14,9 @@ from collections.abc import Callable, Collection, Iterator
 from functools import cache
 from http.server import BaseHTTPRequestHandler
 
-from kestrel.cluster.config import Config
+from kestrel.cluster.config import Config, Host
 from kestrel.cluster.errors import ConfigError
+from kestrel.cluster.names import last_address
 from kestrel.cluster.processes import ProcessRegistry
 from kestrel.errors import AccessDeniedError, KestrelError, UnavailableError
 
@@ -253,20 +254,22 @@ def fetch(
 ) -> str:
     """Posts `body` to a host's or a node's server with this credential's token, and returns the answer."""
     tls = _trusting(config.secrets.authority)
-    connection = http.client.HTTPSConnection(*address, timeout=timeout, context=tls)
     place = f"{address[0]}:{address[1]}"
+    if not (ip := last_address(address[0])):
+        raise UnavailableError(f"{place}: the name does not resolve")
+    connection = http.client.HTTPSConnection(ip, address[1], context=tls)
     try:
-        with contextlib.ExitStack() as stack:
-            if calls:
-                plain = stack.enter_context(calls.connected(address, timeout))
-                connection.sock = tls.wrap_socket(plain, server_hostname=address[0])
+        with (calls or Calls()).connected((ip, address[1]), timeout) as plain:
+            connection.sock = tls.wrap_socket(plain, server_hostname=address[0])
             connection.request(
                 "POST", path, body.encode(), {"Authorization": f"Bearer {config.secrets.token}"}
             )
             reply = connection.getresponse()
             text = reply.read().decode()
     except ssl.SSLCertVerificationError:
-        raise AccessDeniedError(f"{place} has another cluster's certificate") from None
+        raise AccessDeniedError(
+            f"{place} has a certificate of another authority, or for another address"
+        ) from None
     except (OSError, http.client.HTTPException) as error:
         raise UnavailableError(f"{place}: {error}") from None
     finally:
@@ -275,3 +278,18 @@ def fetch(
         kinds = {401: AccessDeniedError, 403: AccessDeniedError}
         raise kinds.get(reply.status, UnavailableError)(f"{place}: {text}")
     return text
+
+
+def ask(
+    config: Config,
+    host: Host,
+    path: str,
+    body: str = "",
+    timeout: float = FETCH_SECONDS,
+    calls: Calls | None = None,
+) -> str:
+    """`fetch` from the supervisor of one host. If that cannot be named, reached or trusted, it is just unavailable."""
+    try:
+        return fetch(config, (host.address, host.port), path, body, timeout, calls)
+    except AccessDeniedError as error:
+        raise UnavailableError(str(error)) from None

@@ -71,7 +71,7 @@ pub enum Fault {
     Unavailable(String),
     /// The request may or may not take effect.
     Unknown(String),
-    /// The client's certificate, or the member's, was refused.
+    /// etcd does not take the credential. One member alone cannot show that by a failed handshake: see [`verdict`].
     Denied(String),
     /// etcd understood the request, and said no.
     Rejected(String),
@@ -90,10 +90,58 @@ impl From<Error> for Fault {
             Code::ResourceExhausted if message.contains("space") || message.contains("larger than max") => {
                 Self::Rejected(message)
             }
-            _ if format!("{status:?}").contains("Certificate") => Self::Denied(message),
             _ => Self::Unknown(message),
         }
     }
+}
+
+/// Why a probed member is of no use.
+enum Unfit {
+    /// Nothing answers at its address, as on a spare control host.
+    Absent,
+    Silent,
+    /// It takes the credential, but follows no leader.
+    Leaderless,
+    /// It refuses the client's credential, or the client refuses its certificate.
+    Untrusted,
+}
+
+impl Unfit {
+    fn of(url: &str, error: Error) -> (Self, String) {
+        let (details, cause) = (format!("{error:?}"), root_cause(&error));
+        let is_handshake = details.contains("Certificate") || details.contains("AlertReceived");
+        if is_handshake || matches!(Fault::from(error), Fault::Denied(_)) {
+            (Self::Untrusted, format!("{url}: {cause}"))
+        } else {
+            (Self::Absent, format!("cannot connect to {url}"))
+        }
+    }
+}
+
+/// The last cause of an error, which is the one that a person can use.
+pub fn root_cause(error: &Error) -> String {
+    let first: &dyn std::error::Error = match error {
+        Error::GRpcStatus(status) => status,
+        Error::TransportError(error) => error,
+        other => other,
+    };
+    std::iter::successors(Some(first), |cause| cause.source()).last().unwrap_or(first).to_string()
+}
+
+/// The fault of a search in which every member failed.
+///
+/// One member that is not trusted may have a bad certificate of its own, and is then just a member that is down.
+/// So the credential is blamed only if two refuse it, or the only one does, and none takes it.
+fn verdict(failures: &[(Unfit, String)]) -> Fault {
+    let count = |is_kind: fn(&Unfit) -> bool| failures.iter().filter(|(kind, _)| is_kind(kind)).count();
+    let present = failures.iter().filter(|(kind, _)| !matches!(kind, Unfit::Absent));
+    let mut reasons: Vec<&str> = present.map(|(_, reason)| reason.as_str()).collect();
+    if reasons.is_empty() {
+        reasons.extend(failures.last().map(|(_, reason)| reason.as_str()));
+    }
+    let is_refused = count(|kind| matches!(kind, Unfit::Untrusted)) >= failures.len().min(2)
+        && count(|kind| matches!(kind, Unfit::Leaderless)) == 0;
+    if is_refused { Fault::Denied(reasons.join("; ")) } else { Fault::Unavailable(reasons.join("; ")) }
 }
 
 /// A member, and the term of the leader that it follows. A request dies with either.
@@ -184,10 +232,10 @@ impl Members {
         }
     }
 
-    /// The fault of a member that runs but is of no use. Callers wait longer if it says that etcd seems overloaded.
-    fn unready(&self, url: &str, how: &str) -> Fault {
+    /// The words for a member that runs but is of no use. Callers wait longer if they say that etcd seems overloaded.
+    fn unready(&self, url: &str, how: &str) -> String {
         let cause = if self.lag.get() >= LAG_MAX / 2 { ", and seems overloaded" } else { "" };
-        Fault::Unavailable(format!("{url} {how}{cause}"))
+        format!("{url} {how}{cause}")
     }
 
     fn leisure(&self) -> Duration {
@@ -235,19 +283,16 @@ impl Members {
         Some(reply)
     }
 
-    async fn probe(&self, member: usize) -> Result<Route, Fault> {
+    async fn probe(&self, member: usize) -> Result<Route, (Unfit, String)> {
         let url = &self.urls[member];
         match self.status(member, STATUS_TIMEOUT + (4 * self.lag.get()).max(self.leisure() / 4)).await {
             Some(Ok(status)) if status.leader() != 0 && !status.is_learner() => {
                 self.cluster_id.store(status.header().map_or(0, |h| h.cluster_id()), Ordering::Relaxed);
                 Ok(Route { member, term: status.raft_term() })
             }
-            Some(Ok(_)) => Err(self.unready(url, "has no leader")),
-            Some(Err(error)) => Err(match Fault::from(error) {
-                Fault::Denied(reason) => Fault::Denied(reason),
-                _ => Fault::Unavailable(format!("cannot connect to {url}")),
-            }),
-            None => Err(self.unready(url, "is silent")),
+            Some(Ok(_)) => Err((Unfit::Leaderless, self.unready(url, "has no leader"))),
+            Some(Err(error)) => Err(Unfit::of(url, error)),
+            None => Err((Unfit::Silent, self.unready(url, "is silent"))),
         }
     }
 
@@ -280,10 +325,10 @@ impl Members {
         let rivals = (0..self.urls.len()).filter(|&other| other != member).map(|other| {
             Box::pin(async move {
                 sleep(CHECK_HEAD_START + self.lag.get()).await;
-                read(other).await?;
+                read(other).await.map_err(drop)?;
                 // If all were waiting for the same thing, `member` answers now too.
                 sleep(PATIENCE + self.lag.get()).await;
-                self.probe(other).await
+                self.probe(other).await.map_err(drop)
             })
         });
         tokio::select! {
@@ -342,10 +387,10 @@ impl Members {
     async fn find_route(&self) -> Result<Route, Fault> {
         let last = self.current.lock().unwrap().0;
         let first_failed = tokio::sync::Notify::new();
-        let denial = Mutex::new(None);
+        let failures = Mutex::new(Vec::new());
         let head_start = HEAD_START + (2 * self.lag.get()).max(self.leisure() / 8);
         let probes = (0..self.urls.len()).map(|rank| {
-            let (first_failed, denial) = (&first_failed, &denial);
+            let (first_failed, failures) = (&first_failed, &failures);
             let failed = first_failed.notified();
             Box::pin(async move {
                 if rank > 0 {
@@ -353,17 +398,14 @@ impl Members {
                     sleep(STAGGER * (rank as u32 - 1)).await;
                 }
                 let outcome = self.probe((last.member + rank) % self.urls.len()).await;
-                if let Err(Fault::Denied(reason)) = &outcome {
-                    *denial.lock().unwrap() = Some(Fault::Denied(reason.clone()));
-                }
                 if rank == 0 && outcome.is_err() {
                     first_failed.notify_waiters();
                 }
-                outcome
+                outcome.map_err(|failure| failures.lock().unwrap().push(failure))
             })
         });
         let found = select_ok(probes).await.map(|(route, _)| route);
-        found.map_err(|fault| denial.lock().unwrap().take().unwrap_or(fault))
+        found.map_err(|()| verdict(&failures.lock().unwrap()))
     }
 
     /// Resolves once a request sent by `route` is no longer worth waiting for.

@@ -12,7 +12,7 @@ use etcd_client::{
     DeleteOptions, Error, EventType, GetOptions, Identity, KeyValue, LeaseKeepAliveStream, LeaseKeeper,
     MemberAddOptions, PutOptions, TlsOptions, Txn, TxnOp, TxnOpResponse, WatchOptions, WatchStream,
 };
-use failover::{FRESH, Fault, Members, Route, sleep_to_a_tick};
+use failover::{FRESH, Fault, Members, Route, root_cause, sleep_to_a_tick};
 use per_process::PerProcess;
 use pyo3::exceptions::{PyException, PyValueError};
 use pyo3::prelude::*;
@@ -20,6 +20,7 @@ use tokio::runtime::{Builder, Runtime};
 use tokio::sync::{Mutex, watch};
 use tokio::time::sleep;
 use tonic::Code;
+use tonic::transport::Endpoint;
 
 const REPLY_BYTES_MAX: usize = 256 << 20;
 /// etcd's default limit on the comparisons, and on the operations, of a transaction (`--max-txn-ops`).
@@ -140,19 +141,25 @@ impl EtcdClient {
 #[pymethods]
 impl EtcdClient {
     /// `tls` is the authority, a certificate and its key, in PEM. Watches leave a failed member within `lease_seconds`.
+    ///
+    /// Raises `ValueError` if `tls` cannot be loaded.
     #[new]
     #[pyo3(signature = (urls, tls, lease_seconds=0))]
-    fn new(urls: Vec<String>, tls: Option<(String, String, String)>, lease_seconds: u64) -> Self {
+    fn new(urls: Vec<String>, tls: Option<(String, String, String)>, lease_seconds: u64) -> PyResult<Self> {
         kestrel_store::Credentials::prefer_cheap_handshakes();
         let mut options = ConnectOptions::new().with_require_leader(true);
         if let Some((authority, certificate, key)) = tls {
             let trust = TlsOptions::new().ca_certificate(Certificate::from_pem(authority));
-            options = options.with_tls(trust.identity(Identity::from_pem(certificate, key)));
+            let tls = trust.identity(Identity::from_pem(certificate, key));
+            // This connects to nothing. Left to the first connection, the error would pass for an outage.
+            let loaded = Endpoint::from_static("https://localhost").tls_config(tls.clone());
+            loaded.map_err(|error| PyValueError::new_err(root_cause(&error.into())))?;
+            options = options.with_tls(tls);
         }
-        Self {
+        Ok(Self {
             template: Members::new(urls, options, Duration::from_secs(lease_seconds)),
             members: PerProcess::empty(),
-        }
+        })
     }
 
     /// Whether the comparisons held, the revision, the id of the member that answered, and what each read found.
@@ -236,11 +243,22 @@ impl EtcdClient {
         })
     }
 
-    /// Id, peer address, and whether it is a learner, for each member.
-    fn members(&self, py: Python<'_>) -> PyResult<Vec<(u64, String, bool)>> {
+    /// The revision of the member in use, and the bytes of its database that are not free.
+    fn usage(&self, py: Python<'_>) -> PyResult<(i64, i64)> {
+        let status = self.send(py, |mut client| async move { client.status().await })?;
+        Ok((status.header().map_or(0, |header| header.revision()), status.raft_used_db_size()))
+    }
+
+    /// Drops the history before `revision`, of every key in etcd.
+    fn compact(&self, py: Python<'_>, revision: i64) -> PyResult<()> {
+        self.send(py, |mut client| async move { client.compact(revision, None).await.map(drop) })
+    }
+
+    /// Id, peer address, whether it is a learner, and name, for each member. One that has never started has no name.
+    fn members(&self, py: Python<'_>) -> PyResult<Vec<(u64, String, bool, String)>> {
         let list = self.send(py, |mut client| async move { client.member_list().await })?;
         let members = list.members().iter();
-        Ok(members.map(|m| (m.id(), m.peer_urls().concat(), m.is_learner())).collect())
+        Ok(members.map(|m| (m.id(), m.peer_urls().concat(), m.is_learner(), m.name().to_owned())).collect())
     }
 
     /// The addresses that each voting member gives for its clients.
@@ -252,6 +270,10 @@ impl EtcdClient {
     fn add_learner(&self, py: Python<'_>, peer_url: String) -> PyResult<()> {
         let options = Some(MemberAddOptions::new().with_is_learner());
         self.send(py, |mut client| async move { client.member_add([peer_url], options).await.map(drop) })
+    }
+
+    fn readdress(&self, py: Python<'_>, id: u64, peer_url: String) -> PyResult<()> {
+        self.send(py, |mut client| async move { client.member_update(id, [peer_url]).await.map(drop) })
     }
 
     fn promote(&self, py: Python<'_>, id: u64) -> PyResult<()> {

@@ -151,6 +151,9 @@ class Etcd:
         self.patience = patience
         #: For up to this long, its patience begins anew whenever etcd is found to be busy rather than absent.
         self.patience_while_busy = 0.0
+        #: If not, a refusal of the credential counts as an outage. That suits a host, which must outlast a peer's
+        #: bad certificate, and a client of only some members, which cannot tell whose is at fault.
+        self.blames_credential = False
         #: In a large cluster, shorter leases are lengthened to this.
         self.lease_seconds_min = 0
         self._root = f"/kestrel/{cluster_id}/"
@@ -184,7 +187,7 @@ class Etcd:
         for client in self.member_clients():
             other = copy.copy(self)
             other.client, other.patience, other.member_clients = client, _ONE_MEMBER_SECONDS, tuple
-            other.patience_while_busy = 0
+            other.patience_while_busy, other.blames_credential = 0, False
             yield other
 
     def with_every_member(self) -> Self:
@@ -201,7 +204,7 @@ class Etcd:
         """Whether that member is all of etcd. A proxy may give itself as the only one, but not under a member's id."""
         with contextlib.suppress(KestrelError):  # A proxy may not pass the question on.
             members = self.call(self.client.members, idempotent=True)
-            return [voter for voter, _, is_learner in members if not is_learner] == [member]
+            return [voter for voter, _, is_learner, _ in members if not is_learner] == [member]
         return False
 
     def from_a_sound_member(
@@ -384,7 +387,7 @@ class Etcd:
                 return method(*arguments)
             except _native.EtcdError as error:
                 kind, reason = error.args
-            if kind == "denied":
+            if kind == "denied" and self.blames_credential:
                 raise AccessDeniedError(
                     f"etcd refused the credential ({reason}): use this cluster's own secrets"
                 )

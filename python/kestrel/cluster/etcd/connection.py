@@ -15,6 +15,7 @@ from kestrel.cluster.errors import ConfigError, Unseconded
 from kestrel.cluster.etcd import majority
 from kestrel.cluster.etcd.client import PATIENCE_SECONDS, Etcd
 from kestrel.cluster.etcd.fence import Fence
+from kestrel.cluster.secrets import REISSUE
 from kestrel.errors import KestrelError, UnavailableError
 
 #: The largest request that the cluster's own etcd takes. A commit needs about 48 bytes for each file.
@@ -46,6 +47,7 @@ def connect(config: Config, patience: float | None = None, fence: Fence | None =
     etcd = _connect(
         config, PATIENCE_SECONDS if patience is None else patience, fence or Fence.of_user(config)
     )
+    etcd.blames_credential = fence is None
     if patience is None and fence is None:
         etcd.patience_while_busy = config.settings.stall_seconds
     return etcd
@@ -130,7 +132,14 @@ def require_second_member(config: Config) -> None:
 def _outside_client(config: Config, urls: list[str]) -> _native.EtcdClient:
     parts = ("ca", "cert", "key") if urls[0].startswith("https:") else ()
     tls = tuple(config.secrets.read(f"etcd-{part}.pem") for part in parts) or None
-    return _native.EtcdClient(urls, tls, lease_for_size(config))
+    try:
+        return _native.EtcdClient(urls, tls, lease_for_size(config))
+    except ValueError as error:
+        remedy = "they must be in PEM, and the key must be the certificate's"
+        if "CertVersion" in str(error):
+            remedy = "sign the certificate with an extension such as extendedKeyUsage=clientAuth, for X.509 version 3"
+        files = f"etcd-ca.pem, etcd-cert.pem and etcd-key.pem in {config.secrets.folder}"
+        raise ConfigError(f"cannot use {files} ({error}): {remedy}") from None
 
 
 def request_bytes_max(config: Config) -> int:
@@ -140,19 +149,28 @@ def request_bytes_max(config: Config) -> int:
 
 def connect_to(config: Config, hosts: Sequence[str], patience: float, fence: Fence | None = None) -> Etcd:
     """A client of just those members of the cluster's own etcd that run on `hosts`."""
-    etcd = connect_urls(config, [config.hosts[name].etcd_url for name in hosts], patience, fence)
+    places = [config.hosts[name] for name in hosts]
+    # A client of several members may live for months, so it looks their names up whenever it connects.
+    by_name = [f"https://{host.address}:{host.etcd_port}" for host in places]
+    urls = by_name if len(hosts) > 1 else [host.url(host.etcd_port) for host in places]
+    etcd = connect_urls(config, urls, patience, fence)
     etcd.lease_seconds_min = lease_for_size(config)
     if len(config.control_hosts) > 1:
         etcd.seconders = partial(_relayed, config)
     if len(hosts) > 1:
-        each = [name for name in config.hosts if name in hosts]
-        etcd.member_clients = cache(lambda: [connect_to(config, [name], 0).client for name in each])
+        each = [host for host in config.hosts.values() if host.name in hosts]
+        client_at = cache(lambda url: connect_urls(config, [url], 0).client)
+        etcd.member_clients = lambda: [client_at(host.url(host.etcd_port)) for host in each]
     return etcd
 
 
 def connect_urls(config: Config, urls: list[str], patience: float, fence: Fence | None = None) -> Etcd:
     """A client of servers that hold this cluster's certificates, whichever generation they are of."""
-    client = _native.EtcdClient(
-        urls, (config.secrets.authority, *config.secrets.identity()), lease_for_size(config)
-    )
+    tls = config.secrets.authority, *config.secrets.identity()
+    try:
+        client = _native.EtcdClient(urls, tls, lease_for_size(config))
+    except ValueError as error:
+        raise ConfigError(
+            f"cannot use the certificates in {config.secrets.folder} ({error}): {REISSUE}"
+        ) from None
     return Etcd(client, config.settings.id, patience, fence).across_restores()

@@ -21,7 +21,7 @@ from kestrel.cluster.errors import Rejected
 from kestrel.cluster.etcd.client import DISAGREEMENT, Get
 from kestrel.cluster.etcd.cold_start import VOTERS
 from kestrel.cluster.etcd.connection import connect_to
-from kestrel.cluster.etcd.ctl import etcdctl
+from kestrel.cluster.etcd.ctl import etcdctl_at
 from kestrel.cluster.etcd.disk import EtcdDisk
 from kestrel.cluster.etcd.log import last_fill
 from kestrel.cluster.etcd.members import DESIRED_MEMBERS, members
@@ -155,7 +155,7 @@ class CorruptionCheck:
 
     def _last_fill(self, name: str, after: int) -> int | None:
         host = self._config.hosts[name]
-        return json.loads(web.fetch(self._config, (host.ip, host.port), FILL_PATH, str(after), _SLOW_SECONDS))
+        return json.loads(web.ask(self._config, host, FILL_PATH, str(after), _SLOW_SECONDS))
 
     def _agreed(self, found: _Comparison) -> dict[str, int]:
         with contextlib.suppress(OSError, ValueError, LookupError, TypeError):
@@ -197,12 +197,13 @@ def compare(config: Config, hosts: list[str], revision: int) -> _Comparison | No
     """Has the members on `hosts` hash their databases up to `revision`. None unless all do, over the same revisions."""
     command = ["endpoint", "hashkv", f"--rev={revision}", "--write-out=json"]
     command.append(f"--command-timeout={_SLOW_SECONDS}s")
-    done = etcdctl(config, hosts, command, capture_output=True, text=True)
+    urls = {name: config.hosts[name].url(config.hosts[name].etcd_port) for name in hosts}
+    done = etcdctl_at(config, list(urls.values()), command, capture_output=True, text=True)
     if done.returncode:
         return None
     answers = {each["Endpoint"]: each["HashKV"] for each in json.loads(done.stdout)}
     spans = {(each["header"]["cluster_id"], each.get("compact_revision")) for each in answers.values()}
     if len(spans) > 1:
         return None
-    hashes = {host: answers[config.hosts[host].etcd_url].get("hash", 0) for host in hosts}
+    hashes = {host: answers[urls[host]].get("hash", 0) for host in hosts}
     return _Comparison(spans.pop()[0], hashes)

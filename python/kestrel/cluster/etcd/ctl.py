@@ -12,7 +12,8 @@ from kestrel.cluster.processes import as_flags, environment
 
 def etcdctl(config: Config, hosts: Sequence[str], arguments: Sequence[str], **options):
     """Runs `etcdctl` against the members on `hosts`. `options` go to `subprocess.run`."""
-    return etcdctl_at(config, [config.hosts[host].etcd_url for host in hosts], arguments, **options)
+    urls = [host.url(host.etcd_port) for host in map(config.host, hosts)]
+    return etcdctl_at(config, urls, arguments, **options)
 
 
 def etcdctl_at(config: Config, urls: Sequence[str], arguments: Sequence[str], **options):

@@ -124,9 +124,7 @@ def ask_host(
     """That host's report, if it answers."""
     host = config.hosts[name]
     with contextlib.suppress(KestrelError):
-        values = json.loads(
-            web.fetch(config, (host.ip, host.port), PATH, body, max(web.FETCH_SECONDS, timeout_min), calls)
-        )
+        values = json.loads(web.ask(config, host, PATH, body, max(web.FETCH_SECONDS, timeout_min), calls))
         return Report(*values[: len(Report._fields)])  # A later release may have added some.
 
 

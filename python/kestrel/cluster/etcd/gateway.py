@@ -85,17 +85,24 @@ class Gateway(Etcd):
         return json.loads(self._post(ALARMS_PATH))
 
     def _post(self, path: str, body: str = "") -> str:
-        """Tries every host at least once, since one that is silent may use up all the patience."""
-        deadline = time.monotonic() + self.patience
+        """Tries every host at least once, since one that is silent may use up all the patience.
+
+        A host that refuses may have missed a rotation. So the credential is blamed only if most of them do.
+        """
+        deadline, refusals, failure = time.monotonic() + self.patience, {}, None
         for tries in itertools.count(1):
             host, *others = self._hosts
             try:
                 return web.fetch(self._config, (host.address, host.port), path, body, timeout=4)
+            except AccessDeniedError as error:
+                refusals[host.name] = error
             except UnavailableError as error:
-                if tries >= len(self._hosts) and time.monotonic() > deadline:
-                    raise UnavailableError(
-                        f"no host answers ({error}): check that the cluster is up"
-                    ) from None
+                failure = error
+            if tries >= len(self._hosts):
+                if 2 * len(refusals) > len(self._hosts):
+                    raise refusals.popitem()[1]
+                if time.monotonic() > deadline:
+                    raise UnavailableError(f"no host answers ({failure}): check that the cluster is up")
             self._hosts = [*others, host]
             time.sleep(0.03)
 
@@ -130,7 +137,7 @@ class _Relay(Etcd):
 
     def _send(self, when, then, otherwise, idempotent, fast):
         body = f"{self._host}\n{json.dumps([when, then, otherwise])}"
-        reply = web.fetch(self._config, (self._via.ip, self._via.port), MEMBER_PATH, body, _RELAY_SECONDS)
+        reply = web.ask(self._config, self._via, MEMBER_PATH, body, _RELAY_SECONDS)
         member, _, found = reply.partition("\n")
         self.ballot.member = int(member)
         return _outcome(found)

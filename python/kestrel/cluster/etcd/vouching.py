@@ -48,7 +48,6 @@ def vouch(config: Config, hosts: Sequence[str]) -> None:
     word = json.dumps(Word(hosts, max(report.seen for report in reports.values())))
 
     def tell(name: str) -> None:
-        host = config.hosts[name]
-        web.fetch(config, (host.ip, host.port), PATH, word, _TAKING_SECONDS)
+        web.ask(config, config.hosts[name], PATH, word, _TAKING_SECONDS)
 
     list(in_parallel(tell, reports))

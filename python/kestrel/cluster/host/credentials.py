@@ -8,13 +8,14 @@ import contextlib
 import hashlib
 import json
 import shutil
+import ssl
 from dataclasses import replace
 from pathlib import Path
 
 from kestrel.cluster.config import Config
 from kestrel.cluster.errors import ConfigError
 from kestrel.cluster.processes import ProcessRegistry
-from kestrel.cluster.secrets import IDENTITY_FILES, READ_ONLY_FILES
+from kestrel.cluster.secrets import IDENTITY_FILES, READ_ONLY_FILES, Secrets
 from kestrel.core.files import write_private
 from kestrel.errors import AccessDeniedError, ConflictError
 
@@ -35,8 +36,11 @@ def write_read_only(config: Config) -> None:
 def issue(config: Config, host: str | None, out: Path) -> None:
     """Writes what one host needs, or with None a client that may write, into `out`. The authority's key stays behind."""
     _require_authority(config)
-    if (out / "secrets/ca-key.pem").exists():
-        raise ConflictError(f"{out} holds an authority's key: choose another folder")
+    if Secrets(out / "secrets").can_sign:
+        raise ConflictError(
+            f"{out} holds an authority's key: choose another folder, or unless that is the administrator's, "
+            "delete its secrets/ca-key.pem"
+        )
     identity = config.secrets.identity(*(config.addresses_of(host) if host else ()))
     shared = (path for path in config.secrets.folder.iterdir() if path.name in _SHARED_FILES)
     texts = {path.name: path.read_text() for path in shared} | dict(
@@ -49,7 +53,7 @@ def issue(config: Config, host: str | None, out: Path) -> None:
 
 
 def _require_authority(config: Config) -> None:
-    if not config.secrets.has("ca-key.pem"):
+    if not config.secrets.can_sign:
         raise AccessDeniedError(
             f"{config.secrets.folder} lacks the authority's key: use the folder that `init` wrote"
         )
@@ -76,6 +80,7 @@ def rotate(config: Config, *, read_only: bool) -> None:
 def check(registry: ProcessRegistry) -> set[str]:
     """The files that have changed since this host last started. Raises if that would revoke too little."""
     digests = _digests(registry)
+    _require_own_certificate(registry)
     try:
         before = json.loads(_record_path(registry).read_text())
     except (OSError, ValueError):
@@ -85,9 +90,31 @@ def check(registry: ProcessRegistry) -> set[str]:
         raise ConfigError(
             f"{registry.config.secrets.folder} has a new {' and '.join(sorted(changed))} but the old "
             f"{' and '.join(stale)}, so the old credential would still work: run `kestrel rotate` "
-            "on one machine, and copy the whole folder to every other"
+            "on the administrator's folder, and `kestrel issue` each machine its own"
         )
     return changed
+
+
+def _require_own_certificate(registry: ProcessRegistry) -> None:
+    """Shakes hands with itself, in memory. A host that no peer would trust must not become a member, or Ray's head."""
+    host, folder = registry.host, registry.config.secrets.folder
+    if not registry.config.secrets.is_issued:
+        return
+    there, back = ssl.MemoryBIO(), ssl.MemoryBIO()
+    serving, trusting = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER), ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+    try:
+        serving.load_cert_chain(*(folder / name for name in IDENTITY_FILES))
+        trusting.load_verify_locations(folder / "ca.pem")
+        client = trusting.wrap_bio(back, there, server_hostname=host.ip)
+        for side in (client, serving.wrap_bio(there, back, server_side=True), client):
+            with contextlib.suppress(ssl.SSLWantReadError):
+                side.do_handshake()
+    except OSError as error:
+        why = getattr(error, "verify_message", None) or error.strerror
+        raise ConfigError(
+            f"the certificate in {folder} will not do for {host.name} at {host.ip} ({why}): "
+            f"`kestrel issue` its folder again, with --host {host.name}"
+        ) from None
 
 
 def last_started_with_this_authority(registry: ProcessRegistry) -> bool:

@@ -14,7 +14,7 @@ import time
 from collections.abc import Iterable
 
 from kestrel.cluster.errors import ConfigError, Rejected
-from kestrel.cluster.etcd import cold_start, diagnosis
+from kestrel.cluster.etcd import Etcd, cold_start, diagnosis
 from kestrel.cluster.etcd.cold_start import Report
 from kestrel.cluster.etcd.connection import connect_to
 from kestrel.cluster.etcd.disk import ARE_YOU_SURE, EtcdDisk, ask_hosts
@@ -22,6 +22,7 @@ from kestrel.cluster.etcd.log import member_id
 from kestrel.cluster.etcd.members import (
     DESIRED_MEMBERS,
     REACHED,
+    EtcdMember,
     cluster_version,
     has_leader,
     members,
@@ -179,7 +180,7 @@ class EtcdSupervisor:
             if (own := self._report()).without is not None:
                 self._disk.save(own._replace(without=None))
                 self._reached = 1  # It is current, and stays trusted if etcd should fail at first.
-            return self._start("resume", [self._me])
+            return self._start("resume", {})
         # With two voters every write needed both, so the one disk that is left has them all. The other host
         # takes its old place with an empty log, elects that one, and is filled from it.
         last = cold_start.voters(reports)
@@ -189,7 +190,7 @@ class EtcdSupervisor:
             # Until it steps down, a leader remembers how much the lost disk held, and would not send that again.
             if pair - {*last} == {self._me} and not has_leader(self._config, last[0]):
                 self._require_fit_to_join(last)
-                return self._start_empty("refill", reports[last[0]].generation, list(known))
+                return self._start_empty("refill", reports[last[0]].generation, known)
         self._waiting = reason
         self._stop.wait(0.2)
 
@@ -197,11 +198,12 @@ class EtcdSupervisor:
         others, current, self._waiting = self._others, members(self._config, self._others), ""
         if mine := current.get(self._me):
             report, reached = self._report(exact=True), others.get(REACHED + self._me)
+            self._publish_address(others, mine)
             self._disk.save(report)  # A disk that is merely full stops here, and keeps its member.
             is_old = reached and not mine.is_learner and report.position[1] < reached.value
             is_former = member_id(self._disk.data / "member" / "wal") not in (None, mine.id)
             if report.generation and not (is_old or is_former) and not self._is_broken(report, current):
-                self._start("resume", [self._me])
+                self._start("resume", {})
             else:
                 self._require_fit_to_join(current)
                 log.warning("this member's disk is empty, old or broken: it leaves etcd, to join it anew")
@@ -210,10 +212,16 @@ class EtcdSupervisor:
             self._disk.set_aside("is a former member's")
             self._failure = ""
             self._stop.wait(1.5 * self._config.period_scale)
-        elif len(current) < len(desired["hosts"]) and not any(m.is_learner for m in current.values()):
+        elif len(current) < cold_start.VOTERS and not any(m.is_learner for m in current.values()):
             self._require_fit_to_join(current)
             others.call(others.client.add_learner, self._registry.host.etcd_peer_url)
-            self._start_empty("join", desired["generation"], [*current, self._me])
+            self._start_empty("join", desired["generation"], current)
+
+    def _publish_address(self, etcd: Etcd, mine: EtcdMember) -> None:
+        """A host that has come back with another address keeps its seat."""
+        if mine.peer_url != (url := self._registry.host.etcd_peer_url):
+            log.warning("this member has moved from %s to %s", mine.peer_url, url)
+            etcd.call(etcd.client.readdress, mine.id, url, idempotent=True)
 
     def _is_broken(self, report: Report, hosts: Iterable[str]) -> bool:
         """Whether etcd keeps failing because of this data, as when its leader remembers more of it than it does."""
@@ -233,17 +241,24 @@ class EtcdSupervisor:
         if theirs and own < theirs:
             raise ConfigError(f"it is etcd {own}, and cannot join members that have reached {theirs}")
 
-    def _start_empty(self, why: str, generation: int, hosts: list[str]) -> None:
+    def _start_empty(self, why: str, generation: int, peers: dict[str, EtcdMember]) -> None:
         self._crashes = 0
         self._disk.set_aside("is old or broken")
-        self._disk.save(Report(generation, hosts))
-        self._start(why, hosts)
+        self._disk.save(Report(generation, sorted({*peers, self._me})))
+        self._start(why, peers)
 
-    def _start(self, why: str, hosts: list[str]) -> None:
+    def _start(self, why: str, peers: dict[str, EtcdMember]) -> None:
         """Always as part of an existing cluster: on an empty disk with no peers, etcd then exits."""
         log.info("starting etcd (%s)", why)
-        peers = ",".join(f"{name}={self._config.hosts[name].etcd_peer_url}" for name in hosts)
-        options = {"data-dir": self._disk.data, "initial-cluster": peers, "initial-cluster-state": "existing"}
+        urls = {name: each.peer_url for name, each in peers.items()} | {
+            self._me: self._registry.host.etcd_peer_url
+        }
+        listed = ",".join(f"{name}={url}" for name, url in urls.items())
+        options = {
+            "data-dir": self._disk.data,
+            "initial-cluster": listed,
+            "initial-cluster-state": "existing",
+        }
         if not self._stop.is_set():
             command = server_command(self._registry, options)
             diagnosis.require_upgrade_path(self._disk, server_version(self._config))
@@ -282,6 +297,7 @@ class EtcdSupervisor:
         desired, current = etcd.get(DESIRED_MEMBERS, fast=self._has_served).value, members(self._config, etcd)
         if not (mine := current.get(self._me)) or desired["generation"] != report.generation:
             return
+        self._publish_address(etcd, mine)
         if mine.is_learner and not report.is_voter:
             # Each voter must first have noted this host, so that no later start leaves it out.
             noted = [h for h, r in ask_hosts(self._config, current).items() if self._me in r.members]

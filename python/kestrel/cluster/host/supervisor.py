@@ -23,11 +23,13 @@ from kestrel.cluster.errors import ConfigError
 from kestrel.cluster.etcd import connect, corruption, gateway, vouching
 from kestrel.cluster.etcd import disk as etcd_disk
 from kestrel.cluster.etcd import members as etcd_members
+from kestrel.cluster.etcd.compaction import Compactor
 from kestrel.cluster.etcd.connection import connect_to, require_second_member
 from kestrel.cluster.etcd.fence import Fence
 from kestrel.cluster.host import credentials, markers
 from kestrel.cluster.host.etcd_supervisor import EtcdSupervisor
 from kestrel.cluster.host.ray_host import RayHost
+from kestrel.cluster.names import last_address
 from kestrel.cluster.processes import ProcessRegistry, log_to_stderr
 from kestrel.cluster.restore import write_offs
 from kestrel.cluster.restore.roll_call import RollCall
@@ -120,7 +122,8 @@ class HostSupervisor:
 
     def _start_services(self) -> None:
         registry, settings, stop = self._registry, self._config.settings, self._stop
-        if len({host.ip.startswith("127.") for host in (registry.host, *self._config.control_hosts)}) > 1:
+        addresses = [registry.host.ip, *(last_address(host.address) for host in self._config.control_hosts)]
+        if len({address.startswith("127.") for address in addresses if address}) > 1:
             remedy = "correct /etc/hosts here, or give addresses as numbers"
             raise ConfigError(f"some hosts of {self._config.path} are on loopback and some are not: {remedy}")
         fence = Fence.of_host(self._config, registry.host.name)
@@ -149,6 +152,9 @@ class HostSupervisor:
                 keep_running("etcd", member.step, stop)
                 keep_running("etcd watch", member.watch, stop, pause=2 * scale)
                 keep_running("etcd check", corruption.CorruptionCheck(registry).step, stop, pause=2)
+            else:
+                compactor = Compactor(self._config, catalog)
+                keep_running("compaction", compactor.step, stop, pause=2 * scale)
             keep_running("head", ray.lead, stop)
         if not settings.ray_address:
             keep_running("raylet", ray.follow, stop)

@@ -132,7 +132,7 @@ def _hosts_that_know_nothing_newer(config: Config, etcd: Etcd, generation: int) 
 
     yield from _as_they_agree(ask_control_host, [host.name for host in config.control_hosts])
     # Only if the others were not enough: a host may be silent because its disk is stuck, and a read never end.
-    local = (name for name in silent if config.hosts[name].ip.startswith("127."))
+    local = (name for name in silent if config.hosts[name].is_on_loopback)
     yield from ((name, False) for name in local if read_disk(name))
     joined = membership.stores(etcd)
     nodes = {node.host: node for node in config.nodes.values() if node.name in joined}

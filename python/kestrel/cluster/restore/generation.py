@@ -17,6 +17,7 @@ import time
 from collections.abc import Iterator, Sequence
 from pathlib import Path
 
+from kestrel import _native
 from kestrel.cluster.config import CONTROL_HOSTS, Config
 from kestrel.cluster.etcd.client import Delete, Etcd, Put
 from kestrel.cluster.etcd.cold_start import VOTERS, Report
@@ -30,12 +31,15 @@ from kestrel.cluster.processes import ProcessRegistry, as_flags, environment
 from kestrel.core.files import sync
 from kestrel.errors import ConflictError, InputError, UnavailableError
 
+#: Runs the command that follows until its own input ends, as that does however its parent dies.
+_WHILE_INPUT_LASTS = ("/bin/sh", "-c", 'trap : HUP INT TERM; "$@" & read -r line; kill $!; wait', "sh")
+
 
 def ask_all(config: Config, without: Sequence[str] = ()) -> dict[str, Report]:
     """The report of every control host. A stopped host of a cluster on this machine is read from its disk."""
     reports = ask_hosts(config)
     silent = [host for host in config.control_hosts if host.name not in (*reports, *without)]
-    if remote := [host.name for host in silent if not host.ip.startswith("127.")]:
+    if remote := [host.name for host in silent if not host.is_on_loopback]:
         raise UnavailableError(f"{', '.join(remote)} may hold a catalog: start `kestrel host` there first")
     return reports | {host.name: EtcdDisk(config, host.name).report() for host in silent}
 
@@ -88,6 +92,7 @@ def new_generation(
                 raise InputError(f"etcd cannot restore that: {done.stderr.decode().strip()[-200:]}")
         with _private_etcd(registry.create(), options, bool(restore)) as etcd:
             yield etcd
+            _native.failpoint("restore.drafted")
             # The clock only tells apart two generations that began in ignorance of each other.
             saved = etcd.get(DESIRED_MEMBERS)
             generation = max(after + 1, saved.value["generation"] + 1 if saved else 0, int(time.time()))
@@ -118,17 +123,20 @@ def _private_etcd(registry: ProcessRegistry, options: dict, is_restored: bool) -
     with (
         reservation,
         registry.open_log("etcd") as log,
-        subprocess.Popen(command, env=environment(SERVER_ENV), stdout=log, stderr=log) as server,
+        subprocess.Popen(
+            [*_WHILE_INPUT_LASTS, *command],
+            env=environment(SERVER_ENV),
+            stdin=subprocess.PIPE,
+            stdout=log,
+            stderr=log,
+        ),
     ):
-        try:
-            etcd = connect_urls(registry.config, [url], patience=60)
-            if etcd.alarms():
-                _lift_alarms(registry.config, etcd, url)
-            yield etcd
-            if is_restored:
-                _end_leases(registry.config, etcd, url)
-        finally:
-            server.terminate()
+        etcd = connect_urls(registry.config, [url], patience=60)
+        if etcd.alarms():
+            _lift_alarms(registry.config, etcd, url)
+        yield etcd
+        if is_restored:
+            _end_leases(registry.config, etcd, url)
 
 
 def _end_leases(config: Config, etcd: Etcd, url: str) -> None:

@@ -108,7 +108,7 @@ def ask_notes(config: Config, hosts: Iterable[str]) -> dict[str, Note]:
 
     def ask(name: str) -> Note | None:
         with contextlib.suppress(KestrelError):
-            return Note.decode(web.fetch(config, (config.hosts[name].ip, config.hosts[name].port), PATH))
+            return Note.decode(web.ask(config, config.hosts[name], PATH))
 
     names = list(hosts)
     return {name: note for name, note in zip(names, in_parallel(ask, names), strict=True) if note}
@@ -138,9 +138,7 @@ def _rosters(config: Config, reports: dict[str, Report]) -> list[Collection[str]
     """The members as each host that was one has them: beside its data, or if that is gone, in its note."""
     without_data = [host for host, report in reports.items() if not report.generation]
     notes = {
-        host: NoteFile(config, host).read()
-        for host in without_data
-        if config.hosts[host].ip.startswith("127.")
+        host: NoteFile(config, host).read() for host in without_data if config.hosts[host].is_on_loopback
     } | ask_notes(config, without_data)
     rosters = [report.members for report in reports.values() if report.generation]
     return rosters + [note.members for note in notes.values() if note.members]
