@@ -6,7 +6,7 @@
 
 **Cause.** The command noted the new members first, and then removed only the host that it had been given.
 
-**Fix.** It removes whichever member is no longer wanted, and only once two voters would stay, so among two members the new one joins first. The note remembers the last move, so a repeat can give that seat to another host. A move of the only member is refused, since nodes need two. `restore` and `status` say so.
+**Fix.** It removes whichever member is no longer wanted, and only once two voters would stay, so among two members the new one joins first. The note remembers the last move, so a repeat can give that seat to another host. A move of the only member is refused, since nodes need two. `restore` and `status` say so. A catalog of one member also answers again once every host has returned and given up the old one, where it used to say that the old one might still run there.
 
 **Test.** `tests/cluster/etcd/test_moving_members.py`.
 

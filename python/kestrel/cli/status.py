@@ -61,7 +61,8 @@ def _state(arguments: argparse.Namespace) -> dict:
     from kestrel.cluster.restore import census
 
     config = Config.load(arguments.cluster)
-    catalog = etcd.connect(config, patience=3)
+    catalog = etcd.connect(config)
+    catalog.patience = 3  # For an etcd that is absent. A busy one is waited for as by any command.
     with ThreadPoolExecutor(1) as pool:  # Both may wait for the same host.
         doubt = pool.submit(census.doubt, config, catalog)
         return cluster_state(config, catalog) | {"may_be_replaced": doubt.result()}

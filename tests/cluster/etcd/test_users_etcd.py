@@ -100,7 +100,12 @@ def test_the_history_is_dropped_once_it_has_taken_half_the_room(
             rig.etcd.put("test", "x" * (quota // 100))
 
     fill()
-    rig.until(lambda: rig.etcd.call(rig.etcd.client.usage, idempotent=True)[1] < quota / 8)
+    # Pages that were freed show only after further writes.
+    rig.until(
+        lambda: (
+            rig.etcd.put("test", 0) and rig.etcd.call(rig.etcd.client.usage, idempotent=True)[1] < quota / 8
+        )
+    )
     fill()
     rig.client.ingest("cards", rig.points(100, 100))
     rig.cluster.down()

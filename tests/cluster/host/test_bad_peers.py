@@ -50,9 +50,7 @@ def test_one_host_loses_its_name_and_another_returns_with_a_new_address(start_cl
     moved.wait_for(lambda status: len(voters(status)) == 3)
     assert members(cluster.config, etcd)["host1"].id == seat
     peer_url = f"https://127.0.0.2:{cluster.config.hosts['host1'].etcd_peer_port}"
-    Rig.until(
-        lambda: peer_url in cluster.kestrel("etcd", "ctl", "--command-timeout=1m", "member", "list").stdout
-    )
+    Rig.until(lambda: peer_url in cluster.kestrel("etcd", "ctl", "member", "list", check=False).stdout)
 
 
 def test_a_member_that_runs_through_a_rotation_is_one_host_that_is_down(start_cluster, tmp_path):

@@ -13,7 +13,7 @@ from kestrel.cluster.config import Config
 from kestrel.cluster.etcd import Etcd, Get
 from kestrel.cluster.etcd.cold_start import latest_generation
 from kestrel.cluster.etcd.connection import lease_for_size
-from kestrel.cluster.etcd.disk import ARE_YOU_SURE, EtcdDisk, ask_host
+from kestrel.cluster.etcd.disk import ARE_YOU_SURE, EtcdDisk, ask_host, ask_hosts
 from kestrel.cluster.etcd.fence import RESTORED, Fence
 from kestrel.cluster.etcd.members import DESIRED_MEMBERS, members
 from kestrel.cluster.restore import exclusion, write_offs
@@ -88,17 +88,25 @@ def _lone_voter(config: Config, etcd: Etcd) -> str | None:
     """Three hosts have room for only one catalog of two voters. One that was restored on a single host may be a second."""
     if len(config.hosts) <= exclusion.VOTERS_MIN:
         return None
-    if not etcd.list(RESTORED, fast=True):
+    if not (restored := etcd.list(RESTORED, fast=True)):
         return None
     if config.secrets.read_only:  # It cannot ask for etcd's own list.
         voters = len(etcd.txn(then=[Get(DESIRED_MEMBERS)]).reads[0][0].value["hosts"])
     else:
         voters = sum(not member.is_learner for member in members(config, etcd).values())
-    if voters >= exclusion.VOTERS_MIN:
+    if voters >= exclusion.VOTERS_MIN or _have_all_yielded(config, max(entry.value for entry in restored)):
         return None
     return (
         "the restored catalog has only one member, and the old one may still run on the other hosts: "
         "start a second host, and `kestrel etcd add HOST`"
+    )
+
+
+def _have_all_yielded(config: Config, generation: int) -> bool:
+    """Whether every host of the cluster answers now, has recorded that restore, and holds no other catalog."""
+    reports = ask_hosts(config)
+    return reports.keys() == config.hosts.keys() and all(
+        report.seen == generation and report.generation in (0, generation) for report in reports.values()
     )
 
 
