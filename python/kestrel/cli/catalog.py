@@ -169,12 +169,12 @@ def _found(arguments: argparse.Namespace) -> None:
 
 
 def _replace(arguments: argparse.Namespace) -> None:
-    from kestrel.cluster import etcd
+    from kestrel.cluster import etcd, topology
     from kestrel.cluster.etcd.members import replace
     from kestrel.cluster.restore.write_offs import wait_until_written_off
 
     config = _config(arguments)
-    replace(config, arguments.old, arguments.new)
+    replace(topology.whole(config, etcd.connect(config)), arguments.old, arguments.new)
     if arguments.old:
         wait_until_written_off(config, etcd.connect(config), arguments.old)
     print(f"{arguments.new} is a member of etcd, and votes.")

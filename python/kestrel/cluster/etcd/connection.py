@@ -149,7 +149,7 @@ def request_bytes_max(config: Config) -> int:
 
 def connect_to(config: Config, hosts: Sequence[str], patience: float, fence: Fence | None = None) -> Etcd:
     """A client of just those members of the cluster's own etcd that run on `hosts`."""
-    places = [config.hosts[name] for name in hosts]
+    places = [config.host(name) for name in hosts]
     # A client of several members may live for months, so it looks their names up whenever it connects.
     by_name = [f"https://{host.address}:{host.etcd_port}" for host in places]
     urls = by_name if len(hosts) > 1 else [host.url(host.etcd_port) for host in places]

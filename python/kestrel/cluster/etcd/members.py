@@ -9,7 +9,7 @@ from http.client import HTTPException
 from typing import Any, NamedTuple
 from urllib.request import HTTPSHandler, ProxyHandler, build_opener
 
-from kestrel.cluster import topology, web
+from kestrel.cluster import web
 from kestrel.cluster.config import Config
 from kestrel.cluster.errors import ConfigError, Rejected
 from kestrel.cluster.etcd.client import Etcd, Modified, Put
@@ -117,7 +117,7 @@ def replace(config: Config, old: str | None, new: str) -> None:
     The supervisor on `new` does the rest of etcd's procedure: it joins as a learner, and is then promoted.
     """
     etcd = connect(config)
-    config, desired = topology.whole(config, etcd), etcd.get(DESIRED_MEMBERS)
+    desired = etcd.get(DESIRED_MEMBERS)
     hosts = desired.value["hosts"]
     voters = [host for host, member in members(config, etcd).items() if not member.is_learner]
     # If a move was cut short, the seat is noted as that of a host which never took it.
