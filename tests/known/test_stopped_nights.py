@@ -13,15 +13,6 @@ from tests.known.marks import known_but_not_run
 from tests.known.waiting import comes_true
 
 
-@known_but_not_run("a job leaves out at most 20,000 repeats")
-def test_any_number_of_replayed_rows_is_left_out(start_rig):
-    rig = start_rig(2)
-    rig.client.ingest("cards", rig.points(20_001), batch="monday")
-    rig.client.ingest("cards", rig.points(20_100), batch="tuesday")
-    rig.kestrel("run", "cards", "--job=night", "--on-repeat=first")
-    assert rig.client.result("night").report["points"] == 20_100
-
-
 @known_but_not_run("every control host's name is resolved, and one failure is a fault of the file")
 def test_a_lost_host_whose_name_is_gone_is_one_host_that_is_down(start_cluster, tmp_path):
     cluster = start_cluster(4)
@@ -70,14 +61,3 @@ def test_an_undeletable_file_keeps_no_other_garbage_on_its_disk(start_rig):
         assert comes_true(lambda: not rig.path("node0", second).exists(), 10), "the other batch stays too"
     finally:
         subprocess.run(["chattr", "-i", file], check=True)
-
-
-@known_but_not_run("only the check of a job knows which repeats it left out")
-def test_verify_accepts_the_export_of_a_job_that_left_out_repeats(start_rig, tmp_path):
-    rig = start_rig(2)
-    feeds = [rig.parquet(3), rig.parquet(100)]
-    for feed in feeds:
-        rig.client.ingest("cards", feed, batch=feed.stem)
-    rig.kestrel("run", "cards", "--job=night", "--on-repeat=first")
-    rig.kestrel("export", "night", tmp_path / "export")
-    rig.kestrel("verify", *feeds, tmp_path / "export")

@@ -124,6 +124,8 @@ def _run(arguments) -> None:
         display.show_plan(job.summary["plan"])
     if warning := job.summary.get("warning"):
         progress.warn(warning)
+    if count := job.summary.get("rows_left_out"):
+        progress.warn(f"left out {units.format_count(count, 'row')} whose id or key an older batch has")
     if not arguments.quiet:
         print(f"job {job.id} {'had already' if was_committed else 'has'} committed\n{summary(job.summary)}")
 

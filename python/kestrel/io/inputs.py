@@ -84,7 +84,9 @@ def _of_matrix(points, ids, keep, reading: Reading, vector_column) -> Source:
         table = frames.of_columns(keep)
         kept = _kept(source, table, table.column_names, reading.id_column, has_key=False)
     matrix = lambda: _float_matrix(points, reading.round_float64)
-    return Source(source, kept, matrix=matrix, unused_option=reading.column_option())
+    return Source(
+        source, kept, matrix=matrix, unused_option=reading.column_option(), has_default_ids=ids is None
+    )
 
 
 def _of_table(table, ids, keep, leave_out, reading: Reading, vector_column, is_series: bool) -> Source:

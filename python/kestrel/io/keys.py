@@ -47,11 +47,11 @@ REMEDY = (
 )
 
 
-def _plain(keys: pa.Array) -> pa.Array:
-    """Not every function takes dictionaries and views."""
+def plain(keys: pa.Array) -> pa.Array:
+    """The same keys, in no dictionary and no view, which not every function takes."""
     keys = keys.dictionary_decode() if pa.types.is_dictionary(keys.type) else keys
-    plain = {pa.string_view(): pa.large_string(), pa.binary_view(): pa.large_binary()}
-    return keys.cast(plain[keys.type]) if keys.type in list(plain) else keys
+    types = {pa.string_view(): pa.large_string(), pa.binary_view(): pa.large_binary()}
+    return keys.cast(types[keys.type]) if keys.type in list(types) else keys
 
 
 def as_bytes(keys: pa.Array) -> pa.Array:
@@ -78,7 +78,7 @@ def find_repeat(
 
     def runs() -> Iterator[tuple[str, pa.Array, np.ndarray]]:
         for owner, keys in read():
-            if len(keys := _plain(keys).drop_null()):
+            if len(keys := plain(keys).drop_null()):
                 yield owner, keys, hashes(keys)
 
     # Different keys may share a hash, so the keys of those that repeat are read again.

@@ -58,6 +58,8 @@ class Source(NamedTuple):
     matrix: "Callable[[], np.ndarray] | None" = None
     #: An option that names columns, if it is a matrix and so has none.
     unused_option: str = ""
+    #: Whether it is a matrix that was given neither ids nor a first id, so that its ids are 0, 1, 2 and so on.
+    has_default_ids: bool = False
 
     def matched_to(self, features: Sequence[str], knower: str, owner: str) -> "Source":
         """The same input, with its features in the order that `knower` has. See `columns.in_order_of`."""
@@ -145,7 +147,18 @@ def open_files(
     if first_id and not (points.is_numbered or any(map(_is_matrix, names)) or was_numbered()):
         raise InputError("--first-id numbers rows, but these have ids; leave it out, or add --id-column none")
     unused = "" if table else reading.column_option()
-    return Source(points, kept, is_numbered, was_numbered, features, with_features, first_id, None, unused)
+    return Source(
+        points,
+        kept,
+        is_numbered,
+        was_numbered,
+        features,
+        with_features,
+        first_id,
+        None,
+        unused,
+        not (table or first_id),
+    )
 
 
 def _is_matrix(path: str) -> bool:

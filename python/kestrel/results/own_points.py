@@ -13,8 +13,10 @@ import pyarrow.parquet as pq
 from kestrel import _native
 from kestrel.core.parallel import in_parallel
 from kestrel.errors import InputError
-from kestrel.io import inputs, kept_files
+from kestrel.io import inputs, kept_files, keys
 from kestrel.io.source import Source
+from kestrel.results import first_rows
+from kestrel.results.id_set import IdSet
 from kestrel.results.reader import RowReader
 
 #: A stored distance is a rounded float32. This allows for several times that rounding.
@@ -28,6 +30,8 @@ class OwnPoints(NamedTuple):
     """A result's input, as sources that each have a number to add to their ids."""
 
     sources: list[tuple[Source, int]]
+    #: By a source's index, the ids of its rows that the job left out as repeats.
+    left_out: dict[int, np.ndarray]
 
     @property
     def features(self) -> tuple[str, ...]:
@@ -36,8 +40,12 @@ class OwnPoints(NamedTuple):
 
     def shards(self) -> Iterator[pa.Table]:
         """`id` and `vector` of every point."""
-        for source, id_offset in self.sources:
-            yield from shards_of(source.points, id_offset)
+        for at, (source, id_offset) in enumerate(self.sources):
+            unwanted = IdSet(self.left_out.get(at, np.zeros(0, np.uint64)))
+            for shard in shards_of(source.points, id_offset):
+                repeats, _ = unwanted.find(shard["id"].to_numpy())
+                if len(repeats) < len(shard):
+                    yield shard.take(np.delete(np.arange(len(shard)), repeats)) if len(repeats) else shard
 
 
 @contextlib.contextmanager
@@ -57,16 +65,22 @@ def opened(result: RowReader, points: Any, reading: dict[str, Any]) -> Iterator[
             )
             return source.matched_to(report.get("features", ()), result.name, "--points")
 
-        sources, batches = [source_of(points)], len(report.get("batches", ()))
+        batches = len(report.get("batches", ()))
+        is_each_given = batches > 1 and isinstance(points, list | tuple) and len(points) == batches
+        # Feeds that repeat each other's keys cannot be opened as one input.
+        is_apart = is_each_given and report.get("repeats")
+        sources = list(map(source_of, points if is_apart else [points]))
+        has_repeats = report.get("repeats") and sum(each.points.rows for each in sources) > report["points"]
         # A cluster numbers the rows of each batch by themselves, from a number that their digest chooses.
-        if sources[0].is_numbered and batches > 1:
-            if not isinstance(points, list | tuple) or len(points) != batches:
-                raise InputError(
-                    f"the job numbered the rows of {batches} batches; give --points once for each"
-                )
+        if (sources[0].is_numbered or has_repeats) and len(sources) < batches:
+            if not is_each_given:
+                did = "left out the repeats among" if has_repeats else "numbered the rows of"
+                raise InputError(f"the job {did} {batches} batches; give --points once for each")
             sources = list(map(source_of, points))
-        own = OwnPoints([(each, _first_row_number(each) if batches else 0) for each in sources])
-        shape = sum(each.points.rows for each in sources), sources[0].points.dim
+        numbered = [(each, _first_row_number(each) if batches else 0) for each in sources]
+        own = OwnPoints(numbered, _left_out(numbered, report) if has_repeats else {})
+        rows = sum(each.points.rows for each in sources) - sum(map(len, own.left_out.values()))
+        shape = rows, sources[0].points.dim
         if shape != (report["points"], report["dim"]) or not _are_its_points(result, own):
             raise other_points(result)
         yield own
@@ -93,7 +107,29 @@ def matrix_of(table: pa.Table, column: str = "vector") -> np.ndarray:
 def _first_row_number(source: Source) -> int:
     if not source.is_numbered:
         return 0
-    return kept_files.first_row_number(kept_files.with_keys(source.points.validate(), source.kept))
+    return kept_files.first_row_number(_digest(source))
+
+
+def _digest(source: Source) -> str:
+    return kept_files.with_keys(source.points.validate(), source.kept)
+
+
+def _left_out(sources: list[tuple[Source, int]], report: dict[str, Any]) -> dict[int, np.ndarray]:
+    """See `OwnPoints`. Each source is one batch."""
+
+    def ids(at: int) -> np.ndarray:
+        return np.frombuffer(sources[at][0].points.ids(), np.uint64) + np.uint64(sources[at][1])
+
+    def names(at: int) -> pa.Array:
+        if not ((kept := sources[at][0].kept) and kept.key):
+            return pa.array(ids(at))
+        return pa.concat_arrays(
+            [keys.plain(run) for piece in kept.pieces() for run in piece[kept.key].chunks]
+        )
+
+    order = first_rows.oldest_first([_digest(source) for source, _ in sources], report)
+    found = first_rows.repeats_in(lambda: map(names, order), sum(source.points.rows for source, _ in sources))
+    return {at: ids(at)[rows] for at, rows in zip(order, found, strict=True) if len(rows)}
 
 
 def _are_its_points(result: RowReader, own: OwnPoints) -> bool:

@@ -6,6 +6,7 @@ import json
 import os
 import tempfile
 import threading
+from collections import defaultdict
 from collections.abc import Iterator, Sequence
 from dataclasses import dataclass
 from functools import partial
@@ -26,6 +27,7 @@ from kestrel.io.lake.listing import MATRIX_SUFFIXES, RAW_TYPES, SUFFIXES, local_
 from kestrel.io.lake.pinning import ParquetRows, PinnedFile
 from kestrel.io.source import Reading, open_files
 from kestrel.io.vectors import as_lists
+from kestrel.results import first_rows
 from kestrel.verify.brute_force import unit_vectors
 from kestrel.verify.check import Effort, Verdict, check, spread_on_threads
 from kestrel.verify.kept import check_kept
@@ -38,6 +40,8 @@ from kestrel.verify.signs import as_bits, naming_ids
 
 _PARQUET_SUFFIXES = set(SUFFIXES) - set(MATRIX_SUFFIXES)
 _REPORT_NAME = "_report.json"
+#: Arrow cannot take rows from these.
+_VIEWS = (pa.string_view(), pa.binary_view())
 _PIECE_ROWS = 1 << 18
 #: A batch has about this many values at most, however long its vectors are.
 _BATCH_VALUES = 1 << 23
@@ -71,8 +75,23 @@ class _RowGroups:
     key: str | None = None
     #: Whether to give signed ids, and lists of them, as their bits.
     has_bits: bool = False
+    #: The ascending positions of the rows that a job left out as repeats. `rows` does not count them.
+    repeats: np.ndarray | None = dataclasses.field(default=None, compare=False)
 
     def batches(self) -> Iterator[pa.RecordBatch]:
+        stop = 0
+        for batch in self._all_batches():
+            if self.repeats is not None:
+                start, stop = stop, stop + len(batch)
+                own = self.repeats[slice(*np.searchsorted(self.repeats, [start, stop]))] - start
+                columns = [keys.plain(each) if each.type in _VIEWS else each for each in batch.columns]
+                batch = pa.record_batch(columns, batch.schema.names).take(
+                    np.delete(np.arange(len(batch)), own)
+                )
+            if len(batch):
+                yield batch
+
+    def _all_batches(self) -> Iterator[pa.RecordBatch]:
         with _open(self.path) as file:
             group = file.metadata.row_group(self.groups[0])
             values = sum(group.column(leaf).num_values for leaf in range(group.num_columns))
@@ -241,6 +260,10 @@ def check_folder(
             _refuse_inversion(paths, pieces, trusted_order, len(paths) == len(given))
     if "batches" in report and any(isinstance(p, _RowGroups) and p.first_id is not None for p in points):
         points = _numbered_as_batches(inputs, Reading(*columns, True, claims.metric, trusted_order), report)
+    if report.get("repeats") and all(isinstance(piece, _RowGroups) for piece in points):
+        points = _without_repeats(
+            points, inputs, Reading(*columns, True, claims.metric, trusted_order), report
+        )
     _check_id_types(points + asked, results, bool(report))
     for pieces in (points, asked):
         _refuse_repeated_keys(pieces)
@@ -344,6 +367,34 @@ def _numbered_as_batches(inputs: Sequence[str | os.PathLike], reading: Reading, 
         first_id = kept_files.first_row_number(digest)
         pieces += _pieces(local_files(paths), list(reading[:2]), first_id=first_id * source.is_numbered)
     return pieces
+
+
+def _without_repeats(
+    pieces: list[_RowGroups], inputs: Sequence[str | os.PathLike], reading: Reading, report: dict
+) -> list[_RowGroups]:
+    """The pieces of an export's input, less each row whose id or key an older batch has. The report says only which is older."""
+
+    def names(piece: _RowGroups) -> pa.Array:
+        runs = _KeptValues(piece, [piece.key] if piece.key else []).batches()
+        return pa.concat_arrays([keys.plain(run.columns[-1]) for run in runs])
+
+    if (count := sum(piece.rows for piece in pieces)) <= report["points"]:
+        return pieces
+    by_file = defaultdict(list)
+    for piece in (piece for piece in pieces if piece.rows):
+        by_file[piece.path].append(piece)
+    # The digest of rows with keys is no sum over their files.
+    parts = list(inputs if any(piece.key for piece in pieces) else by_file)
+    sources = (open_files([part], reading) for part in parts)
+    digests = [kept_files.with_keys(source.points.validate(), source.kept) for source in sources]
+    files = (file for at in first_rows.oldest_first(digests, report) for file in local_files([parts[at]]))
+    pieces = [piece for file in files for piece in by_file[Path(file)]]
+    return [
+        dataclasses.replace(piece, rows=piece.rows - len(repeats), repeats=repeats) if len(repeats) else piece
+        for piece, repeats in zip(
+            pieces, first_rows.repeats_in(lambda: map(names, pieces), count), strict=True
+        )
+    ]
 
 
 def _refuse_inversion(

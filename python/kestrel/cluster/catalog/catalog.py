@@ -8,7 +8,7 @@ import hashlib
 import math
 import secrets
 from collections import defaultdict
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Collection, Iterable
 from dataclasses import dataclass
 from typing import ClassVar, Self
 
@@ -37,6 +37,8 @@ NEVER = 2**63 - 1
 REMOVAL = Put(keys.LAST_REMOVAL, True)
 #: So many of a batch's `row_marks` get a key.
 _MARK_KEYS_MAX = 4
+#: Each takes two of a transaction's 128 operations.
+_FOLDERS_AT_ONCE = 60
 
 
 @dataclass(frozen=True)
@@ -141,7 +143,7 @@ def pin(dataset: str, job: str, k: int, census: dict, *, is_renewed: bool = Fals
     It is written together with the job's first record, unless it `is_renewed` for a job that gave up its pin.
     It repeats the job's `k`, which would otherwise rest on one record.
     And it has the notes of a `census` of the batches, which would otherwise rest on revisions that have no checksum.
-    A note `only` narrows the input to the batches with those folders, in that order.
+    A note `only` makes the input the batches with those folders, in that order.
     """
     notes = census | ({"is_renewed": True} if is_renewed else {})
     return [Put(keys.pin(dataset, job), {"k": k} | notes)]
@@ -158,9 +160,28 @@ def commit_result(result: Result, files: list[DurableFile], report: dict) -> lis
     return [
         *seal_folder(result.folder, Manifest(f"the result of job {result.job}", files), records),
         Put(keys.result(result.job), result.encode()),
-        Put(keys.report(result.job), pack(report)),
+        Put(keys.report(result.job), pack_report(report)),
         *settle_pin(result, report),
     ]
+
+
+def pack_report(report: dict) -> str:
+    """A report as etcd holds it.
+
+    A list of only some of the repeats goes under another name. An earlier release would take it for all of them, and
+    answer from rows that were left out. It fails on the null instead.
+    """
+    if "repeats_file" in report:
+        report = report | {"repeats": None, "first_repeats": report["repeats"]}
+    return pack(report)
+
+
+def unpack_report(text: str) -> dict:
+    """Undoes `pack_report`."""
+    report = unpack(text)
+    if "first_repeats" in report:
+        report["repeats"] = report.pop("first_repeats")
+    return report
 
 
 def settle_pin(result: Result, report: dict) -> list[Clause]:
@@ -174,7 +195,12 @@ def pin_kept_columns(key: str, report: dict) -> list[Clause]:
 
     It names them, since after a restore the order of revisions no longer tells which batches a job read.
     """
-    return [Put(key, {"folders": report["batch_folders"]})] if report.get("kept") else []
+    return pin_folders(key, report["batch_folders"] if report.get("kept") else [])
+
+
+def pin_folders(key: str, folders: list[str]) -> list[Clause]:
+    """Holds these folders of batches, if there are any, even once they are dropped."""
+    return [Put(key, {"folders": folders})] if folders else []
 
 
 def delete_result(job: str, dataset: str, folder: str, is_committed: bool) -> list[Clause]:
@@ -191,7 +217,7 @@ def snapshot(etcd: Etcd, dataset: str, job: str | None = None) -> Snapshot:
     folders = batch_purpose(dataset) + "-"
     ranges = [keys.batch(dataset), keys.dropped(dataset), keys.MANIFESTS + folders, keys.COPIES + folders]
     gets = [Get(keys.pin(dataset, job or "")), Get(keys.JOBS + (job or ""), keys_only=True)]
-    outcome = read(etcd, gets + [Get(key, prefix=True) for key in ranges])
+    outcome = read_many(etcd, gets + [Get(key, prefix=True) for key in ranges])
     pins, jobs, live, dropped, manifests, copies = outcome.reads
     if job is not None and not pins:
         raise NotFoundError(f"job {job} no longer pins dataset {dataset}")
@@ -215,7 +241,10 @@ def snapshot(etcd: Etcd, dataset: str, job: str | None = None) -> Snapshot:
     if (seen := notes.get("batches")) and seen != fingerprint(counted):
         raise damaged_pin(job)
     if only := {folder: place for place, folder in enumerate(notes.get("only", ()))}:
-        batches = [batch for batch in batches if batch.folder in only]
+        # A remake may be given batches that were dropped earlier, and that its result holds.
+        batches += [Batch.decode(entry.value) for entry in dropped if entry.created <= revision]
+        order = {batch.folder: at for at, batch in added}
+        batches = sorted((b for b in batches if b.folder in only), key=lambda b: order.get(b.folder, b.added))
     if not batches:
         raise NotFoundError(f"dataset {dataset} has no points; `kestrel ingest {dataset} PATH` adds some")
 
@@ -319,6 +348,24 @@ def locate(etcd: Etcd, folder: str) -> list[DurableFile]:
     return with_current_copies(Manifest.decode(manifest[0].value).files, moved_copies(copies)[folder])
 
 
+def locate_batches(etcd: Etcd, dataset: str, folders: Collection[str]) -> dict[str, list[DurableFile]]:
+    """Does `locate` for any number of a dataset's folders, in one read. It leaves out those that have no manifest."""
+    if len(folders) > _FOLDERS_AT_ONCE:
+        gets = [
+            Get(f"{kind}{batch_purpose(dataset)}-", prefix=True) for kind in (keys.MANIFESTS, keys.COPIES)
+        ]
+    else:
+        gets = [get for each in folders for get in (Get(keys.manifest(each)), Get(keys.copies(each), True))]
+    found = read_many(etcd, gets).reads
+    manifests = {entry.key: entry.value for entries in found[::2] for entry in entries}
+    moved = moved_copies(entry for entries in found[1::2] for entry in entries)
+    return {
+        folder: with_current_copies(Manifest.decode(manifest).files, moved[folder])
+        for folder in folders
+        if (manifest := manifests.get(keys.manifest(folder)))
+    }
+
+
 def committed(etcd: Etcd, job: str) -> tuple[Result, dict]:
     """The job's record and its report. Raises `NotCommittedError` until it commits."""
     return etcd.from_a_sound_member(lambda member: _committed(member, job))
@@ -333,7 +380,7 @@ def _committed(etcd: Etcd, job: str) -> tuple[Result, dict]:
         raise NotCommittedError(f"job {job} is not committed; `kestrel jobs` shows its state")
     if not report:
         raise Garbled.of(repr(keys.report(job)))
-    return Result.decode(record[0].value), unpack(report[0].value)
+    return Result.decode(record[0].value), unpack_report(report[0].value)
 
 
 def draining(etcd: Etcd) -> set[str]:
@@ -361,3 +408,14 @@ def moved_copies(entries: Iterable[Entry]) -> dict[str, dict[str, Copies]]:
 def read(etcd: Etcd, gets: list[Clause]) -> Outcome:
     """Several ranges, all at one revision."""
     return etcd.txn(then=gets)
+
+
+def read_many(etcd: Etcd, gets: list[Clause]) -> Outcome:
+    """Like `read`, for ranges that grow with a dataset.
+
+    Every member runs what goes through the log, and applies no write meanwhile. So only an empty transaction goes that
+    way, and one member answers the rest, provided that it has come as far.
+    """
+    current = etcd.txn().revision
+    outcome = etcd.txn(then=gets, fast=True)
+    return outcome if outcome.revision >= current else read(etcd, gets)

@@ -118,6 +118,8 @@ class Batch(_Record):
     ordinal: tuple[int, ...] = ()
     #: True if it is known not to be a table whose rows Kestrel numbered.
     has_own_ids: bool = False
+    #: True if it is known to be a matrix that was given no ids, so that it has 0, 1, 2 and so on.
+    has_default_ids: bool = False
     #: If it `lacks_ids`: the `row_mark` of its first and last rows, and of each of its largest input files.
     first_row: str = ""
     last_row: str = ""

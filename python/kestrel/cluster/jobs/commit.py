@@ -1,9 +1,9 @@
-"""The last checks before a job's commit, and its writes, which must fit in one request to etcd."""
+"""The last checks before a job's commit, and its writes, which should fit in one request to etcd."""
 
 from __future__ import annotations
 
 from collections import defaultdict
-from collections.abc import Callable
+from collections.abc import Iterable
 
 from kestrel import _native
 from kestrel.cluster import membership
@@ -20,7 +20,7 @@ from kestrel.core.parallel import in_parallel
 from kestrel.errors import JobFailedError
 from kestrel.runtime.member import Member
 
-_SPANS_MAX = 25_000
+_SPANS_MIN, _SPANS_MAX = 1_000, 25_000
 _FAULTS_MAX = 1_000
 #: For keys, framing and the comparisons that every commit has.
 _SPARE_BYTES = 16 << 10
@@ -36,6 +36,7 @@ _DETAILS = (
     "rounds",
     "batches",
     "batch_folders",
+    "batch_digests",
     "features",
     "duplicate_groups",
     "repeats",
@@ -55,7 +56,7 @@ def have_vanished(
     store: _native.StoreClient,
     folder: str,
     files: list[DurableFile],
-    holder: Callable[[str], Member],
+    holders: Iterable[Member],
 ) -> bool:
     """Whether a node that has stayed says that it lacks one of the files that it confirmed, or has fallen silent.
 
@@ -74,7 +75,7 @@ def have_vanished(
         except _native.StoreError:
             return None
 
-    stayed = [node for node in held if membership.has_stayed(holder(node), members)]
+    stayed = list({holder.name for holder in holders if membership.has_stayed(holder, members)})
     answers = list(in_parallel(lacks_any, stayed, NODES_ASKED_AT_ONCE))
     if any(answers) or None not in answers:
         return any(answers)
@@ -85,7 +86,7 @@ def have_vanished(
 def commit_writes(
     job: Job, result: Result, files: list[DurableFile], report: dict, request_bytes_max: int
 ) -> list[Clause]:
-    """The timeline gives up as many of its shortest spans as it must, since nothing depends on it."""
+    """The timeline gives up its shortest spans, since nothing depends on it. If that is not enough, see `etcd/parts.py`."""
     summary = {name: value for name, value in report.items() if name not in _DETAILS}
     record = job.put(
         state=COMMITTED, spec=job.spec | {"pace": None}, summary=summary | {"plan": outline(report["plan"])}
@@ -98,10 +99,10 @@ def commit_writes(
         writes = [record, *catalog.commit_result(result, files, report | details)]
         sizes = {write.key: len(write.text) for write in writes}
         excess = sum(sizes.values()) + spare_bytes - request_bytes_max
-        if not spans or excess <= 0:
+        if spans <= _SPANS_MIN or excess <= 0:
             return writes
         # The report is nearly all spans. Aiming a little low saves another try.
-        spans = max(0, int(0.98 * spans * (1 - excess / sizes[keys.report(job.id)])))
+        spans = max(_SPANS_MIN, int(0.98 * spans * (1 - excess / sizes[keys.report(job.id)])))
 
 
 def _longest(timeline: list[dict], count: int) -> list[dict]:

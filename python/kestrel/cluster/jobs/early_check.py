@@ -53,7 +53,9 @@ class EarlyCheck:
             ]
             if not all(file.peers for file in files):
                 raise UnavailableError("a shard has no live holder")
-            ids = shared_numbers(context, files, snapshot.points, key("id"), 1, self._go_on, _BUCKETS_MAX)
+            ids = shared_numbers(
+                context, files, snapshot.points, key("id"), 1, self._go_on, _BUCKETS_MAX
+            ).numbers
             if not len(ids):
                 return
             answers = scan(context.config.store_client(), files, {"find": [key("id"), packed(ids)]}.copy)

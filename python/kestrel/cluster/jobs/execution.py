@@ -44,6 +44,7 @@ from kestrel.runtime.member import Member
 
 if TYPE_CHECKING:
     from kestrel.cluster.jobs.repeats import Repeats
+    from kestrel.cluster.jobs.stand_ins import WithoutRepeats
 
 log = logging.getLogger(__name__)
 
@@ -83,9 +84,12 @@ class Execution:
         excluded = self._excluded()
         is_new = not (is_takeover or is_resumed)
         repeats = partial(self._repeats, snapshot, lambda: is_over(job))
-        left_out = []
+        left_out = None
         if job.options.get("on_repeat"):
-            snapshot, left_out = repeats().left_out(job.folder)
+            from kestrel.cluster.jobs.stand_ins import WithoutRepeats  # It loads Arrow.
+
+            left_out = WithoutRepeats(self._context, snapshot, job.folder, lambda: is_over(job))
+            snapshot = left_out.snapshot
         elif is_new:
             try:
                 refuse_repeated_keys(self._context, snapshot, lambda: is_over(job))
@@ -334,7 +338,7 @@ class Execution:
             if not any(holds(member, file) for member in membership.present(file.nodes, members)):
                 return lacks_stand_in.set()
 
-    def _commit(self, job: Job, snapshot: Snapshot, driver: Driver, left_out: list[dict]) -> None:
+    def _commit(self, job: Job, snapshot: Snapshot, driver: Driver, left_out: WithoutRepeats | None) -> None:
         """The one step that makes a result exist. The schedule has confirmed each file on enough live hosts and racks.
 
         If a holder has left or restarted since, or the rule has changed, etcd refuses. If one has lost a file, it is
@@ -354,11 +358,14 @@ class Execution:
             DurableFile(f["path"].split("/")[-1], f["bytes"], f["checksum"], f["rows"], tuple(f["nodes"]))
             for f in driver.ending["files"]
         ]
+        holders = {driver.member(node) for file in files for node in file.nodes}
+        repeats, own_files = left_out.record() if left_out else ({}, {})
+        files, holders = [*files, *own_files], holders.union(*own_files.values())
         if not (rule_stays := meet_the_rule(self._etcd, files)):
             return log.info("job %s: its files do not meet the cluster's rule as it is now", job.id)
         report = with_id_type(driver.report(first_turn=job.resumed_after), snapshot.id_type)
         report |= {"job": owner.id, "coordinator": self._context.node.name} | describe_input(
-            snapshot, left_out
+            snapshot, repeats
         )
         owner, given_up = replacement.succession(owner, job, report["digest"]) if job.replaces else (job, [])
         result = Result(owner.id, job.dataset, job.folder, snapshot.points, job.spec["k"], snapshot.revision)
@@ -366,12 +373,12 @@ class Execution:
             owner, result, files, report, request_bytes_max(self._context.config)
         )
         labels.store_label(self._detector.store, self._etcd, job.folder, writes)
-        holders_stay = [is_unchanged(driver.member(node)) for node in {n for f in files for n in f.nodes}]
+        holders_stay = list(map(is_unchanged, holders))
         _native.failpoint("commit.before")
         # A catalog that begins after this finds the label, and so refuses the job's id.
         wait_at_the_gate(self._context)
         conditions = self._guards(job) + catalog.is_open(job.folder) + holders_stay + rule_stays
-        is_whole = not have_vanished(self._context, self._detector.store, job.folder, files, driver.member)
+        is_whole = not have_vanished(self._context, self._detector.store, job.folder, files, holders)
         _native.failpoint("commit.after_last_look")
         conditions += [owner.is_unchanged] if job.replaces else []
         is_committed = is_whole and self._etcd.txn(conditions, writes).succeeded

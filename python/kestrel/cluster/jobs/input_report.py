@@ -2,11 +2,11 @@
 
 from typing import Any
 
-from kestrel.cluster.catalog.manifest import Snapshot
+from kestrel.cluster.catalog.manifest import Snapshot, row_mark
 
 
-def describe_input(snapshot: Snapshot, left_out: list[dict[str, Any]]) -> dict[str, Any]:
-    """The report's fields. `left_out` are the notes on the rows that were repeats."""
+def describe_input(snapshot: Snapshot, left_out: dict[str, Any]) -> dict[str, Any]:
+    """The report's fields. `left_out` are those on the rows that were repeats."""
     batches = snapshot.batches
     fields: dict[str, Any] = {
         "dataset": snapshot.dataset,
@@ -15,7 +15,8 @@ def describe_input(snapshot: Snapshot, left_out: list[dict[str, Any]]) -> dict[s
         "kept": _kept_types(snapshot),
     }
     if left_out:
-        fields["repeats"] = left_out
+        # By these, a reader of the feeds can tell in which order they counted.
+        fields |= left_out | {"batch_digests": [row_mark(batch.digest) for batch in batches]}
     if features := next((batch.features for batch in batches if batch.features), None):
         fields["features"] = list(features)
     # The records of earlier releases do not say whether a batch has a key.

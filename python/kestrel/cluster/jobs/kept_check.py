@@ -17,16 +17,17 @@ def require_kept_columns(store: StoreClient, etcd: Etcd, report: dict[str, Any])
     if not report.get("kept"):
         return
     check, members = CopyCheck(store), membership.members(etcd)
+    located = catalog.locate_batches(etcd, report["dataset"], report["batch_folders"])
 
     def require(batch: tuple[str, str]) -> None:
         name, folder = batch
         what = f"job {report['job']} has committed, but its kept columns in batch {name}"
-        try:
-            files = [file for file in catalog.locate(etcd, folder) if not is_shard(file)]
-        except NotFoundError:
-            raise NotFoundError(f"{what} are not in the catalog; see `kestrel orphans`") from None
-        for file in files:
-            if check.is_safe(membership.present(file.nodes, members), folder, file, ONE_COPY):
+        if folder not in located:
+            raise NotFoundError(f"{what} are not in the catalog; see `kestrel orphans`")
+        for file in located[folder]:
+            if is_shard(file) or check.is_safe(
+                membership.present(file.nodes, members), folder, file, ONE_COPY
+            ):
                 continue
             if judge_file(check, etcd, folder, file).verdict is Verdict.LOST:
                 raise DataLostError(f"{what} have lost every copy of {file.name}; repeat that batch's ingest")

@@ -4,12 +4,14 @@ import tempfile
 import time
 from collections.abc import Callable, Iterator, Sequence
 from dataclasses import replace
+from functools import cached_property
 from pathlib import Path
 from typing import TYPE_CHECKING, TypeVar
 
+from kestrel.cluster.catalog import catalog
 from kestrel.cluster.catalog.manifest import Batch, DurableFile, Snapshot, is_shard
 from kestrel.cluster.context import Context
-from kestrel.cluster.storage.reading import SealedFolder
+from kestrel.cluster.storage.reading import BATCH_REMEDY, SealedFolder
 from kestrel.core.parallel import in_parallel
 from kestrel.errors import JobFailedError, UnavailableError
 from kestrel.io.kept_files import first_row_number
@@ -18,6 +20,7 @@ if TYPE_CHECKING:
     import numpy as np
     import pyarrow as pa
 
+    from kestrel.cluster.jobs.shared_numbers import Shared
     from kestrel.io.keys import Repeat
 
 Answer = TypeVar("Answer")
@@ -40,7 +43,7 @@ class RepeatedKey(JobFailedError):
 
 def refuse_repeated_keys(context: Context, snapshot: Snapshot, is_over: Callable[[], bool]) -> None:
     """Raises `JobFailedError` if a key repeats, or cannot be read, and `TurnEnded` once `is_over`."""
-    search = BatchReader(context, snapshot.dataset, is_over)
+    search = BatchReader(context, snapshot, is_over)
     keyed = [batch for batch in with_common_key(snapshot.batches) if batch.key]
     # An earlier release did not record a batch's key. Proof is costly, so it is sought only if that column repeats.
     possible = [batch for batch in snapshot.batches if batch.key is None and search.may_have_key(batch)]
@@ -53,8 +56,8 @@ def refuse_repeated_keys(context: Context, snapshot: Snapshot, is_over: Callable
         from kestrel.io.keys import REMEDY
 
         raise RepeatedKey(
-            f"{repeat} of dataset {snapshot.dataset}: remove {repeat.second} with `kestrel drop`, ingest it again, "
-            f"and run under a new job id; {REMEDY}"
+            f"{repeat} of dataset {snapshot.dataset}: mend the feed of {repeat.second}, then `kestrel drop` that batch, "
+            f"ingest it again, and run under a new job id; {REMEDY}"
         )
 
 
@@ -73,11 +76,11 @@ def _owner(batch: Batch) -> str:
 
 
 class BatchReader:
-    """Reads batches of one dataset, for as long as the job is this coordinator's."""
+    """Reads the batches of one snapshot, for as long as the job is this coordinator's."""
 
-    def __init__(self, context: Context, dataset: str, is_over: Callable[[], bool]):
-        self._context, self._dataset, self._is_over = context, dataset, is_over
-        self._first: SealedFolder | None = None
+    def __init__(self, context: Context, snapshot: Snapshot, is_over: Callable[[], bool]):
+        self._context, self._batches, self._is_over = context, snapshot.batches, is_over
+        self.dataset = snapshot.dataset
 
     def is_keyed(self, batch: Batch) -> bool:
         """Whether its first kept column stands in for ids."""
@@ -122,44 +125,51 @@ class BatchReader:
         def read() -> Iterator[tuple[str, "pa.Array"]]:
             return (run for runs in in_parallel(keys_in, places, _FILES_AT_ONCE) for run in runs)
 
-        places, _ = self.suspects(batches, _SUSPECTS_MAX, in_shards=False)
+        places, column = self.places(batches, in_shards=False)
+        if column is not None:
+            numbers = self.shared(places, column, _SUSPECTS_MAX).numbers
+            places = [places[at] for at in self.holding(places, column, numbers)]
         return self.with_scratch(
             lambda folder: keys.find_repeat(read, sum(place[2].rows for place in places), folder)
         )
 
-    def suspects(
-        self, batches: Sequence[Batch], most: int, *, in_shards: bool
-    ) -> "tuple[list[Place], np.ndarray | None]":
-        """The files that hold ids which repeat, or else keys whose hashes do; and up to `most` of those numbers.
+    def places(self, batches: Sequence[Batch], *, in_shards: bool) -> tuple[list[Place], object | None]:
+        """The files that hold these batches' ids, or else their keys, and that column as a scan names it.
 
-        The stores cannot hash a decimal key. Then every file is a suspect, and there are no numbers.
+        There is no such column if the stores cannot hash the keys, as when they are decimals.
         """
+        from kestrel.cluster.storage.scans import key
+
+        folders = ((batch, self.folder(batch)) for batch in batches)
+        places = [(*pair, file) for pair in folders for file in pair[1].files if is_shard(file) == in_shards]
+        name, *others = {"id"} if in_shards else {batch.kept_order[0] for batch in batches}
+        can_scan = in_shards or (
+            not others and all(batch.kept[name].startswith(_KEY_TYPES) for batch in batches)
+        )
+        return places, key(name, is_hashed=not in_shards) if can_scan else None
+
+    def shared(
+        self, places: list[Place], column: object, most: int, share: tuple[int, int] = (0, 1)
+    ) -> "Shared":
+        """Does `shared_numbers` for these files."""
         from kestrel.cluster.jobs.shared_numbers import shared_numbers
-        from kestrel.cluster.storage.scans import Held, key, packed, scan
+        from kestrel.cluster.storage.scans import Held
 
-        def search() -> "tuple[list[Place], np.ndarray]":
-            files, rows = [Held.of(*place[1:]) for place in places], sum(batch.points for batch in batches)
-            column = key(min(names), is_hashed=not in_shards)
-            if not len(numbers := shared_numbers(self._context, files, rows, column, most, self._go_on)):
-                return [], numbers
-            answers = scan(folders[0].client, files, {"find": [column, packed(numbers)]}.copy)
-            return [
-                places[at] for at in sorted(at for at, (positions,) in answers if len(positions))
-            ], numbers
+        def search() -> "Shared":
+            files, rows = [Held.of(*place[1:]) for place in places], sum(place[2].rows for place in places)
+            return shared_numbers(self._context, files, rows, column, most, self._go_on, share=share)
 
-        folders = [self.folder(batches[0]), *in_parallel(self.folder, batches[1:])]
-        places = [
-            (*pair, file)
-            for pair in zip(batches, folders, strict=True)
-            for file in pair[1].files
-            if is_shard(file) == in_shards
-        ]
-        names = {"id"} if in_shards else {batch.kept_order[0] for batch in batches}
-        if len(names) > 1 or not (
-            in_shards or all(batch.kept[min(names)].startswith(_KEY_TYPES) for batch in batches)
-        ):
-            return places, None
         return self.patiently(search)
+
+    def holding(self, places: list[Place], column: object, numbers: "np.ndarray") -> list[int]:
+        """The indices of the files that have any of these numbers, ascending."""
+        from kestrel.cluster.storage.scans import Held, packed, scan
+
+        def search() -> list[int]:
+            files, question = [Held.of(*place[1:]) for place in places], {"find": [column, packed(numbers)]}
+            return sorted(at for at, (rows,) in scan(places[0][1].client, files, question.copy) if len(rows))
+
+        return self.patiently(search) if len(numbers) else []
 
     def _go_on(self) -> None:
         if self._is_over():
@@ -177,18 +187,34 @@ class BatchReader:
             except keys.ScratchError as error:
                 reason = error
         raise JobFailedError(
-            f"the keys of dataset {self._dataset} cannot be checked for repeats: {reason}; "
+            f"the keys of dataset {self.dataset} cannot be checked for repeats: {reason}; "
             f"free 8 bytes for each point in {folders[0]} on {self._context.node.name}, and run the job again"
         )
 
     def folder(self, batch: Batch) -> SealedFolder:
         """The batch's files."""
-        owner = f"{_owner(batch)} of dataset {self._dataset}"
-        remedy = f"`kestrel drop {self._dataset} {batch.name}`, ingest it again, and run under a new job id"
-        if not self._first:
-            self._first = SealedFolder(self._context.config, self._context.etcd, batch.folder, owner, remedy)
-            return self._first
-        return self._first.sibling(batch.folder, owner, remedy)
+        return self._folders[batch.name]
+
+    @cached_property
+    def _folders(self) -> dict[str, SealedFolder]:
+        def words(batch: Batch) -> tuple[str, str, str]:
+            return batch.folder, f"{_owner(batch)} of dataset {self.dataset}", BATCH_REMEDY
+
+        etcd = self._context.etcd
+        first = SealedFolder(self._context.config, etcd, *words(self._batches[0]))
+        located = catalog.locate_batches(etcd, self.dataset, [batch.folder for batch in self._batches])
+        return {
+            batch.name: first.sibling(*words(batch), located.get(batch.folder)) for batch in self._batches
+        }
+
+    def ids(self, batch: Batch, file: DurableFile) -> "np.ndarray":
+        """The id of each row of one of the batch's files."""
+        import numpy as np
+
+        folder = self.folder(batch)
+        if not is_shard(file):
+            return self.table(batch, folder, file, ["id"])["id"].to_numpy()
+        return np.frombuffer(self.patiently(lambda: folder.read_ids(file, np.arange(file.rows))), np.uint64)
 
     def table(self, batch: Batch, folder: SealedFolder, file: DurableFile, names: list[str]) -> "pa.Table":
         """These columns of one of the batch's files."""
@@ -207,6 +233,6 @@ class BatchReader:
             except UnavailableError as error:
                 if time.monotonic() > deadline:
                     raise JobFailedError(
-                        f"dataset {self._dataset} cannot be checked for repeats: {error}"
+                        f"dataset {self.dataset} cannot be checked for repeats: {error}"
                     ) from None
         raise TurnEnded

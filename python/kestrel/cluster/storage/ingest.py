@@ -187,6 +187,7 @@ def _outline(source: Source) -> Batch:
         features=source.features,
         has_negative_ids=points.has_negative_ids,
         has_own_ids=not (source.is_numbered or points.is_numbered or key),
+        has_default_ids=source.has_default_ids,
     )
 
 

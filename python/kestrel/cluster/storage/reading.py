@@ -30,6 +30,8 @@ Place = tuple[DurableFile, int]
 Row = tuple[int, list[int], list[float]]
 
 _RETRY_SECONDS = 0.25
+#: For a batch that lacks a file. It deletes nothing, and that ingest says what to do if it cannot make the file.
+BATCH_REMEDY = "repeat that batch's `kestrel ingest`, which stores it again"
 
 
 class SealedFolder:
@@ -44,12 +46,17 @@ class SealedFolder:
         self._refresh()
         self.files = list(self._located.values())
 
-    def sibling(self, folder: str, owner: str, remedy: str) -> "SealedFolder":
-        """Another folder, which shares this one's connections and starts with its view of the nodes."""
+    def sibling(
+        self, folder: str, owner: str, remedy: str, files: list[DurableFile] | None
+    ) -> "SealedFolder":
+        """Another folder, which shares this one's connections and starts with its view of the nodes.
+
+        Its `files` are looked up unless they are given.
+        """
         other = copy.copy(self)
         other.folder, other._owner, other._remedy = folder, owner, remedy
         other._refreshing, other._refreshed = threading.Lock(), float("-inf")
-        other.files = catalog.locate(self._etcd, folder)
+        other.files = files or catalog.locate(self._etcd, folder)
         other._located = {file.name: file for file in other.files}
         return other
 

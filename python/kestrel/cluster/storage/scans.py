@@ -20,6 +20,8 @@ from kestrel.cluster.storage.reading import Peer, SealedFolder, first_answer
 Scanned = list[_native.Blob] | None
 #: A request names at most this many files.
 _FILES_MAX = 256
+#: The most numbers that one request carries.
+NUMBERS_MAX = 1 << 17
 
 
 class Held(NamedTuple):

@@ -1,7 +1,8 @@
 """The batches that a committed job read: their kept columns, and the nearest of their points to new ones."""
 
+from collections import defaultdict
 from collections.abc import Iterator, Sequence
-from functools import partial
+from functools import cached_property, partial
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -10,11 +11,12 @@ import pyarrow.compute as pc
 import pyarrow.parquet as pq
 
 from kestrel import _native
-from kestrel.cluster.catalog import keys
+from kestrel.cluster.catalog import catalog, keys
 from kestrel.cluster.catalog.manifest import DurableFile, is_shard
 from kestrel.cluster.etcd import Etcd
-from kestrel.cluster.storage.reading import SealedFolder
-from kestrel.cluster.storage.scans import Held, key, packed, scan, scan_one
+from kestrel.cluster.storage.left_out import LeftOut, Omission
+from kestrel.cluster.storage.reading import BATCH_REMEDY, SealedFolder
+from kestrel.cluster.storage.scans import NUMBERS_MAX, Held, Scanned, key, packed, scan, scan_one
 from kestrel.core.parallel import in_parallel
 from kestrel.core.result_format import is_signed, wide_id_type
 from kestrel.errors import NotFoundError
@@ -26,8 +28,8 @@ from kestrel.results.reader import Among
 
 #: Kept columns are of any width, so few whole pieces are held at once.
 _PIECES_AT_ONCE = 6
-#: The most numbers that one request carries, and the most coordinates and neighbours of its queries.
-NUMBERS_MAX, _COORDS_MAX, _NEIGHBORS_MAX = 1 << 17, 1 << 17, 1 << 15
+#: The most coordinates and neighbours of one request's queries.
+_COORDS_MAX, _NEIGHBORS_MAX = 1 << 17, 1 << 15
 #: A search keeps each node busy for a second or so, and its answers are small. So more are asked at once than usual.
 _NODES_SEARCHING_AT_ONCE = 200
 
@@ -48,10 +50,10 @@ class StoredBatches:
         self._folders: dict[str, SealedFolder] = {}
         #: Whether nodes may pick out kept rows. A copy of some rows does not keep the order of their dictionary.
         self._can_pick = bool(report.get("kept")) and "ordered=1" not in str(report["kept"])
-        #: By batch, the ids of the rows that the job left out as repeats.
-        self._left_out: dict[str, list[int]] = {}
-        for note in report.get("repeats", ()):
-            self._left_out.setdefault(note["batch"], []).extend(note["ids"])
+
+    @cached_property
+    def _left_out(self) -> LeftOut:
+        return LeftOut(self._report, lambda name: self._result.fetch(self._result.file(name)))
 
     def kept(self, names: Sequence[str], batches: Sequence[str], among: Among | None) -> Iterator[pa.Table]:
         """Does `Rankable.kept`. A job that keeps no columns has only the ids in its shards."""
@@ -65,21 +67,21 @@ class StoredBatches:
                     whole.append(places[at])
                 elif answer:
                     has_piece = True
-                    yield read(places[at], answer[1])
+                    yield read(places[at], answer)
             if not (has_piece or whole):
                 empty = scan_one(self._client, files[0], {"pick": {"at": ""}})
-                yield read(places[0], empty[1] if empty else None)
+                yield read(places[0], empty)
             places = whole
         yield from in_parallel(read, places, _PIECES_AT_ONCE)
 
     def kept_near(self, names: Sequence[str], samples: Sequence[np.ndarray]) -> Iterator[pa.Table]:
-        """Does `RowReader.kept_near`. A batch's shards and its kept files both have its rows in the order in which they came."""
+        """Does `RowReader.kept_near`. But for a few rows, a batch's shards have the order of its kept files."""
 
         def pick(wanted: tuple[_Place, np.ndarray]) -> pa.Table:
             place, positions = wanted
             question = {"pick": {"at": packed(positions.astype(np.uint32))}}
             answer = len(positions) <= NUMBERS_MAX and scan_one(self._client, Held.of(*place[1:]), question)
-            return self._piece(names, place, answer[1] if answer else None)
+            return self._piece(names, place, answer or None)
 
         def wanted() -> Iterator[tuple[_Place, np.ndarray]]:
             shards, kept = self._places((), shards=True), self._places((), shards=False)
@@ -115,32 +117,29 @@ class StoredBatches:
                 limits.append(4 * np.square(own.astype(np.float64) - own[0]).sum(axis=1).max())
         return {"centres": packed(np.array(centres)), "limits": packed(np.array(limits))} if centres else {}
 
-    def _piece(self, names: Sequence[str], place: _Place, data: _native.Blob | None = None) -> pa.Table:
-        """`id` and these columns of a whole file, or of the rows that its node picked as `data`."""
+    def _piece(self, names: Sequence[str], place: _Place, picked: Scanned = None) -> pa.Table:
+        """`id` and these columns of a whole file, or of the rows that its node `picked`."""
         if is_shard(place.file):
             ids = place.folder.read_ids(place.file, np.arange(place.file.rows))
             rows = pa.table({"id": np.frombuffer(ids, np.uint64)})
         else:
-            rows = table_in(data or place.folder.fetch(place.file), ["id", *names])
+            rows = table_in(picked[1] if picked else place.folder.fetch(place.file), ["id", *names])
             rows = joinable(piece_in(rows, self._report["kept"], self._job))
-        if left_out := self._left_out.get(place.batch):
-            rows = rows.filter(~np.isin(rows["id"].to_numpy(), as_bits(left_out)))
+        if omission := self._left_out.of(place.batch, place.file):
+            positions = _array(picked[0], np.uint32) if picked else slice(len(rows))
+            rows = rows.filter(~omission.covers(rows["id"].to_numpy(), positions))
         return rows
 
     def nearest(self, queries: np.ndarray, k: int) -> Nearest:
         """Does `RowReader.nearest`. The nodes read their shards once for each share of the queries that fits a request."""
-        files, found = (
-            [Held.of(*place[1:]) for place in self._places((), shards=True)],
-            Nearest(len(queries), k, id_type := wide_id_type(self._report)),
-        )
-        left_out = {self._paths[name]: packed(as_bits(ids)) for name, ids in self._left_out.items()}
+        found = Nearest(len(queries), k, id_type := wide_id_type(self._report))
         step = min(_COORDS_MAX // queries.shape[1], _NEIGHBORS_MAX // k)
 
-        def search(some: slice) -> None:
+        def search(some: slice, files: list[Held], left_out: dict[str, list[np.ndarray]]) -> None:
             fixed = {
                 "queries": packed(queries[some]),
                 "k": k,
-                "left_out": left_out,
+                "left_out": {folder: packed(np.concatenate(runs)) for folder, runs in left_out.items()},
                 "is_signed": is_signed(id_type),
             }
             question = lambda: {"nearest": fixed | {"limits": packed(found.limits[some])}}
@@ -149,23 +148,52 @@ class StoredBatches:
                     rows, ids = _array(answer[0], np.uint32), _array(answer[1], np.uint64)
                     found.add(some.start + rows, ids, _array(answer[2], np.float64))
 
-        for start in range(0, len(queries), step):
-            search(slice(start, start + step))
+        for group in self._groups_of_shards():
+            for start in range(0, len(queries), step):
+                search(slice(start, start + step), *group)
         return found
+
+    def _groups_of_shards(self) -> Iterator[tuple[list[Held], dict[str, list[np.ndarray]]]]:
+        """The shards that have any of the job's points. Each group has the ids that it left out, by folder: as few as suit a request."""
+
+        def ids_left_out(place: _Place) -> np.ndarray | None:
+            omission = self._left_out.of(place.batch, place.file) or Omission(0)
+            if omission.rows == place.file.rows:
+                return None
+            if not omission.bitmap:
+                return as_bits(omission.ids)
+            return np.frombuffer(
+                place.folder.read_ids(place.file, np.flatnonzero(omission.mask())), np.uint64
+            )
+
+        places, count = self._places((), shards=True), 0
+        files, left_out = list[Held](), defaultdict[str, list[np.ndarray]](list)
+        for place, ids in zip(places, in_parallel(ids_left_out, places, _PIECES_AT_ONCE), strict=True):
+            if ids is None:
+                continue
+            if count and count + len(ids) > NUMBERS_MAX:
+                yield files, left_out
+                files, left_out, count = [], defaultdict(list), 0
+            files.append(Held.of(*place[1:]))
+            if len(ids):
+                left_out[place.folder.folder].append(ids)
+                count += len(ids)
+        yield files, left_out
 
     def _places(self, batches: Sequence[str], *, shards: bool) -> list[_Place]:
         """The shards, or else the files of kept columns, of these batches, or of all if there are none."""
         batches = batches or self._report["batches"]
-        unknown = [name for name in batches if name not in self._folders]
-        self._folders.update(zip(unknown, in_parallel(self._look_up, unknown), strict=True))
+        unknown = dict.fromkeys(name for name in batches if name not in self._folders)
+        if paths := [self._paths[name] for name in unknown]:
+            located = catalog.locate_batches(self._etcd, self._report["dataset"], paths)
+            self._folders |= {name: self._open(name, located.get(self._paths[name])) for name in unknown}
         folders = ((name, self._folders[name]) for name in batches)
         return [_Place(*pair, file) for pair in folders for file in pair[1].files if is_shard(file) == shards]
 
-    def _look_up(self, name: str) -> SealedFolder:
+    def _open(self, name: str, files: list[DurableFile] | None) -> SealedFolder:
         folder, dataset = self._paths[name], self._report["dataset"]
-        remedy = f"`kestrel drop {dataset} {name}`, ingest it again, and run another job"
         try:
-            return self._result.sibling(folder, f"batch {name} of dataset {dataset}", remedy)
+            return self._result.sibling(folder, f"batch {name} of dataset {dataset}", BATCH_REMEDY, files)
         except NotFoundError:
             if not self._etcd.get(keys.known(folder)):
                 raise NotFoundError(

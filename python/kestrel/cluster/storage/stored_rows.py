@@ -11,8 +11,8 @@ import pyarrow.parquet as pq
 from kestrel.cluster.catalog.manifest import DurableFile
 from kestrel.cluster.etcd import Etcd
 from kestrel.cluster.storage.reading import SealedFolder
-from kestrel.cluster.storage.scans import Held, Scanned, key, packed, scan, scan_one
-from kestrel.cluster.storage.stored_batches import NUMBERS_MAX, StoredBatches, table_in
+from kestrel.cluster.storage.scans import NUMBERS_MAX, Held, Scanned, key, packed, scan, scan_one
+from kestrel.cluster.storage.stored_batches import StoredBatches, table_in
 from kestrel.core.parallel import in_parallel
 from kestrel.results.id_set import IdSet
 from kestrel.results.nearest import Nearest
@@ -104,10 +104,11 @@ class StoredRows(RowReader):
 
     def kept_for(self, files: list[DurableFile]) -> Iterator[pa.Table]:
         """`id` and all kept columns, for the rows of these of its files."""
-        pieces = self.kept(list(self.report["kept"]))
+        names = list(self.report["kept"])
         if len(files) == self.part_count:
-            return pieces
+            return self.kept(names)
         ids = IdSet(np.concatenate(list(self.ids(files))))
+        pieces = self.kept(names, among=Among("id", ids.ids))
         return (piece.take(ids.find(piece["id"].to_numpy())[0]) for piece in pieces)
 
     def rows_at(self, part: int, positions: np.ndarray) -> pa.Table:

@@ -184,16 +184,16 @@ def _check(context: Context, job: str, effort, spread, is_over: threading.Event)
         return spread(function, *arguments, turn=Turn.LAST if function is search_input else Turn.FIRST)
 
     if effort.quick:
-        return check_job(context.etcd, job, effort, spread, _SPAN_ROWS_MAX)
+        return check_job(context.config, context.etcd, job, effort, spread, _SPAN_ROWS_MAX)
     with ThreadPoolExecutor(1, "verifier's join") as pool:
         links = pool.submit(_check_links, context, job, spread)
         links.add_done_callback(lambda _: spread.has_dealt.set())
         try:
             # The join is the longer series, so every worker begins with a share of it.
             spread.has_dealt.wait()
-            verdict = check_job(context.etcd, job, effort, around_the_join, _SPAN_ROWS_MAX)
+            verdict = check_job(context.config, context.etcd, job, effort, around_the_join, _SPAN_ROWS_MAX)
             links.result()
-            check_kept_ids(context.etcd, job, spread)
+            check_kept_ids(context.config, context.etcd, job, spread)
         finally:
             is_over.set()
     return verdict

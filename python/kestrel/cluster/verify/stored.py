@@ -24,9 +24,9 @@ from kestrel.cluster.catalog.manifest import DurableFile, Result, is_shard
 from kestrel.cluster.config import Config
 from kestrel.cluster.etcd import Etcd, connect
 from kestrel.cluster.failures import explain
+from kestrel.cluster.storage.left_out import LeftOut, Omission
 from kestrel.cluster.storage.reading import SealedFolder
 from kestrel.cluster.verify import reads
-from kestrel.core.parallel import in_parallel
 from kestrel.errors import NotFoundError, UnavailableError, WrongResultError
 from kestrel.verify.check import Effort, Spread, Verdict, check, spread_on_threads
 from kestrel.verify.links import STEP_BYTES, check_links, rows_that_fit
@@ -176,15 +176,15 @@ class StoredPiece:
     #: The positions of its rows, if it is only part of the file.
     span: range | None = None
     access: Access | None = None
-    #: The ids of rows that the job left out, as repeats of an earlier batch's.
-    repeats: Sequence[int] = ()
+    #: The rows that the job left out, as repeats of an earlier batch's.
+    repeats: Omission | None = None
     #: If given, only the row groups that have one of these ids are read.
     wanted: np.ndarray | None = None
 
     @property
     def rows(self) -> int:
-        """The number of rows that the catalog records for it, less a shard's repeats."""
-        return len(self.span) if self.span else self.file.rows - len(self.repeats) * is_shard(self.file)
+        """The number of rows that the catalog records for it, less its repeats."""
+        return len(self.span) if self.span else self.file.rows - (self.repeats.rows if self.repeats else 0)
 
     @property
     def nodes(self) -> Sequence[str]:
@@ -219,7 +219,9 @@ class StoredPiece:
                     name, scores[name].slice(start - first, len(batch)).combine_chunks()
                 )
             if self.repeats:
-                batch = batch.filter(~np.isin(batch["id"].to_numpy(), np.array(self.repeats, np.uint64)))
+                batch = batch.filter(
+                    ~self.repeats.covers(batch["id"].to_numpy(), slice(start, start + len(batch)))
+                )
             if len(batch):
                 yield batch
 
@@ -261,10 +263,16 @@ class StoredPiece:
         return self.access.open(self.folder, self.owner, file)
 
 
-def check_job(etcd: Etcd, job: str, effort: Effort, spread: Spread, rows_max: int = sys.maxsize) -> Verdict:
+def check_job(
+    config: Config, etcd: Etcd, job: str, effort: Effort, spread: Spread, rows_max: int = sys.maxsize
+) -> Verdict:
     """Runs `check` on a committed job, wherever `spread` sends its passes. It cuts up result files of over `rows_max` rows."""
     record, report = catalog.committed(etcd, job)
-    inputs = [piece for piece in _batch_pieces(etcd, report, ["id", "vector"]) if is_shard(piece.file)]
+    inputs = [
+        piece
+        for piece in _batch_pieces(config, etcd, record, report, ["id", "vector"])
+        if is_shard(piece.file)
+    ]
     results = [piece for whole in _result_pieces(etcd, record) for piece in whole.split(rows_max)]
     with naming_ids(Claims.of(report).is_signed):
         verdict = check(inputs, results, Claims.of(report), effort, spread)
@@ -296,15 +304,15 @@ def check_job_here(config: Config, etcd: Etcd, job: str, effort: Effort, show: S
     def spread(function: Callable, pieces: Sequence, *arguments):
         return spread_on_threads(function, [piece.at(access) for piece in pieces], *arguments, show=show)
 
-    verdict = check_job(etcd, job, effort, spread)
+    verdict = check_job(config, etcd, job, effort, spread)
     if not effort.quick:
         with tempfile.TemporaryDirectory(prefix="kestrel-") as folder:
             check_job_links(etcd, job, spread, LocalScratch(folder))
-        check_kept_ids(etcd, job, spread)
+        check_kept_ids(config, etcd, job, spread)
     return verdict
 
 
-def check_kept_ids(etcd: Etcd, job: str, spread: Spread) -> None:
+def check_kept_ids(config: Config, etcd: Etcd, job: str, spread: Spread) -> None:
     """Kept values are stored only once, under their rows' ids, so only those can be checked without the input."""
     record, report = catalog.committed(etcd, job)
     if not report.get("kept"):
@@ -312,38 +320,33 @@ def check_kept_ids(etcd: Etcd, job: str, spread: Spread) -> None:
     draw = Draw(secrets.randbits(128), 0, 0, 0, 0)
     sides = (
         [replace(piece, columns=["id"], scores=None) for piece in _result_pieces(etcd, record)],
-        [piece for piece in _batch_pieces(etcd, report, ["id"]) if not is_shard(piece.file)],
+        [piece for piece in _batch_pieces(config, etcd, record, report, ["id"]) if not is_shard(piece.file)],
     )
     given, kept = (Census.join(list(spread(count_ids, side, draw))) for side in sides)
     if given.count != kept.count or (given.sums != kept.sums).any():
         raise WrongResultError("the ids of the kept columns are not those of the result")
 
 
-def _batch_pieces(etcd: Etcd, report: dict, columns: Sequence[str]) -> list[StoredPiece]:
+def _batch_pieces(
+    config: Config, etcd: Etcd, record: Result, report: dict, columns: Sequence[str]
+) -> list[StoredPiece]:
     """Every file of the batches that a job read."""
     folders = report["batch_folders"]
-    try:
-        located = list(in_parallel(lambda folder: catalog.locate(etcd, folder), folders))
-    except NotFoundError:
+    if len(located := catalog.locate_batches(etcd, report["dataset"], folders)) < len(folders):
         raise NotFoundError(
             f"batches of {report['dataset']} that job {report['job']} read have since been dropped, or are orphans; "
             "export it, and verify that against the input files"
-        ) from None
+        )
 
-    def repeats(batch: str, file: DurableFile) -> list[int]:
-        notes = (note for note in report.get("repeats", ()) if note["batch"] == batch)
-        return [
-            point % 2**64
-            for note in notes
-            if note["shard"] == file.name or not is_shard(file)
-            for point in note["ids"]
-        ]
+    def fetch(name: str) -> bytes:
+        result = SealedFolder(config, etcd, record.folder, f"the result of job {record.job}", _REMEDY)
+        return result.fetch(result.file(name))
 
-    batches = zip(report["batches"], folders, located, strict=True)
+    left_out = LeftOut(report, fetch)
     return [
-        StoredPiece(folder, f"batch {name}", file, columns, repeats=repeats(name, file))
-        for name, folder, files in batches
-        for file in files
+        StoredPiece(folder, f"batch {name}", file, columns, repeats=left_out.of(name, file))
+        for name, folder in zip(report["batches"], folders, strict=True)
+        for file in located[folder]
     ]
 
 

@@ -1,0 +1,75 @@
+"""The rows of its batches that a job left out as repeats.
+
+Its report lists the first `LISTED_MAX`. If there are more, a file of the result has them all, as a compressed bitmap for
+each file of a batch that has any. See journal/designs/any-number-of-repeats.md.
+"""
+
+import base64
+import json
+import zlib
+from collections import defaultdict
+from collections.abc import Callable, Mapping, Sequence
+from typing import Any, NamedTuple
+
+import numpy as np
+
+from kestrel.cluster.catalog.manifest import DurableFile, is_shard
+from kestrel.results.id_arrays import as_bits
+
+LISTED_MAX = 20_000
+
+
+class Omission(NamedTuple):
+    """The rows that were left out of one file, by their ids or else by their positions."""
+
+    #: How many they are. It is 0 for a file of kept columns whose `ids` are those of its whole batch.
+    rows: int
+    ids: Sequence[int] = ()
+    bitmap: str = ""
+
+    @classmethod
+    def of_mask(cls, is_left_out: np.ndarray) -> "Omission":
+        """From a boolean for each row of the file."""
+        bitmap = base64.b64encode(zlib.compress(np.packbits(is_left_out).tobytes())).decode()
+        return cls(int(is_left_out.sum()), bitmap=bitmap)
+
+    def mask(self) -> np.ndarray:
+        """Undoes `of_mask`, but for up to seven more booleans, which are false."""
+        return np.unpackbits(np.frombuffer(zlib.decompress(base64.b64decode(self.bitmap)), np.uint8)).view(
+            bool
+        )
+
+    def covers(self, ids: np.ndarray, positions: np.ndarray | slice) -> np.ndarray:
+        """Whether each of the rows with these ids, at these positions of the file, was left out."""
+        return self.mask()[positions] if self.bitmap else np.isin(ids, as_bits(self.ids))
+
+
+#: By the name of a batch, and then of a file.
+Omissions = Mapping[str, Mapping[str, Omission]]
+
+
+def encode(omissions: Omissions) -> bytes:
+    """The file that the report names as `repeats_file`."""
+    return json.dumps(omissions, sort_keys=True).encode()
+
+
+class LeftOut:
+    """What a committed job left out."""
+
+    def __init__(self, report: dict[str, Any], fetch: Callable[[str], bytes]) -> None:
+        """`fetch` reads the result's file of that name."""
+        self._of_files: dict[tuple[str, str], Omission] = {}
+        self._ids: dict[str, list[int]] = defaultdict(list)
+        if name := report.get("repeats_file"):
+            for batch, files in json.loads(fetch(name)).items():
+                self._of_files |= {(batch, file): Omission(*fields) for file, fields in files.items()}
+            return
+        for note in report.get("repeats", ()):
+            self._of_files[note["batch"], note["shard"]] = Omission(len(note["ids"]), note["ids"])
+            self._ids[note["batch"]] += note["ids"]
+
+    def of(self, batch: str, file: DurableFile) -> Omission | None:
+        """None if the job has every row of this file of that batch."""
+        if not is_shard(file) and batch in self._ids:
+            return Omission(0, self._ids[batch])
+        return self._of_files.get((batch, file.name))
