@@ -131,3 +131,17 @@ def test_a_list_is_not_saved_among_the_rows_of_a_result(tmp_path):
     searched(tmp_path)
     assert cli.main(["outliers", str(tmp_path / "out"), "--output", str(tmp_path / "out/top.parquet")]) == 3
     assert len(kestrel.outliers(tmp_path / "out")) == 2000
+
+
+def test_a_card_with_a_remark_is_not_passed_over(tmp_path, capsys):
+    vectors = list(np.random.default_rng(0).standard_normal((30, 4), np.float32))
+    pq.write_table(
+        pa.table({"vector": vectors, "card": ["C7", "7 Eleven", "C8"] * 10}), tmp_path / "a.parquet"
+    )
+    out, frozen = str(tmp_path / "out"), tmp_path / "frozen.txt"
+    assert cli.main(["knn", str(tmp_path / "a.parquet"), out, "--scores", "--keep=card"]) == 0
+    for line, code in [("C7 stolen", 3), ("C7 stolen\nC7", 0), ('"C7 stolen"', 0), ("7 Eleven", 0)]:
+        frozen.write_text(f"C9\n{line}\n")
+        capsys.readouterr()
+        assert cli.main(["outliers", out, "--by=card", f"--exclude=card=@{frozen}"]) == code
+    assert sorted(row[:2] for row in capsys.readouterr().out.splitlines()[1:]) == ["C7", "C8"]

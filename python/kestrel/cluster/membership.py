@@ -81,6 +81,7 @@ def _placed(member: Member, recorded: Topology, is_heard: bool) -> Member:
     if not is_heard:  # Another node joined at the same moment, and this one is about to offer its file again.
         return member._replace(rack="", copies=max(member.copies, recorded.copies))
     return member._replace(
+        copyset=recorded.hosts.get(member.host, member).copyset or member.copyset,
         rack=recorded.racks.get(member.host, member.rack) if recorded.rack_count else "",
         copies=max(member.copies, recorded.copies),
         copy_racks=min(2, max(member.copy_racks, recorded.rack_count)) if recorded.rack_count else 1,

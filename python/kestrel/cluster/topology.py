@@ -117,6 +117,9 @@ class Topology:
             copies = self.copies if now.copies == earlier.copies else now.copies
         # Only the host itself says at which address it is now.
         hosts = {**_appended(self.hosts, config.hosts), host: config.hosts[host]}
+        # A file that brings a new host may have split a copyset for it. No other undoes that.
+        knowing = config.hosts if len(hosts) > len(self.hosts) else self.hosts
+        hosts |= {name: replace(hosts[name], copyset=each.copyset) for name, each in knowing.items()}
         nodes = {**_appended(self.nodes, config.nodes), **{node.name: node for node in config.nodes_on(host)}}
         is_same = (copies, files) == (self.copies, self.files)
         version = self.version if is_same else max(self.version + 1, int(time.time()))

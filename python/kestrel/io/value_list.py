@@ -34,6 +34,12 @@ class Title(Cell):
     __slots__ = ()
 
 
+class Remarked(Cell):
+    """A line that may be one value, as `7 Eleven` is, or a card and a remark, as `C7 stolen` is. The column must tell."""
+
+    __slots__ = ()
+
+
 class _Header(NamedTuple):
     separator: str
     #: As `_folded` gives them.
@@ -208,4 +214,6 @@ def _cell(row: list[str], header: _Header, path: str, column: str, quoted: set[s
         )
     if re.fullmatch(r"\d[.,]\d+E\+\d+", cell):
         raise InputError(f"{path} has {cell}, which a spreadsheet has rounded; save that column as text")
-    return Cell(cell)
+    first, *others = cell.split() or [""]
+    is_remarked = len(row) == 1 and others and cell not in quoted and _LIKE_A_CARD.fullmatch(first)
+    return Remarked(cell) if is_remarked else Cell(cell)

@@ -16,7 +16,7 @@ from kestrel.core.text import from_cell, texts, with_stray_bytes
 from kestrel.errors import InputError
 from kestrel.io.drift import parse_type
 from kestrel.io.keys import hashes
-from kestrel.io.value_list import Cell, Title
+from kestrel.io.value_list import Cell, Remarked, Title
 from kestrel.results.reader import Among
 
 #: Columns with the values that they must have, or conditions as `--where` takes them.
@@ -121,6 +121,7 @@ class Filter:
             [value for value in each.values if isinstance(value, _Unquoted) and each.values.count(value) == 1]
             for each in tests
         ]
+        self._remarks = list(map(_remarks, tests))
 
     def passing(self, piece: pa.Table) -> pa.Table:
         """Raises `InputError` for a value that its column cannot be compared with."""
@@ -166,6 +167,12 @@ class Filter:
                     f"--where takes quotes, spaces and = to the letter, and {name} also has {meant!r}; "
                     f"put a space before the operator, as in \"{name} {operator} '{meant}'\""
                 )
+        if column.type == pa.string() and (remarks := self._remarks[number]):
+            for card in column.filter(pc.is_in(column, pa.array(remarks.keys())))[:1].to_pylist():
+                raise InputError(
+                    f"the line {remarks[card]!r} may be one value, or {card!r} and a remark; "
+                    "remove the remark, or put the value in quotes"
+                )
         is_among = pc.is_in(comparable(column), wanted)
         if column.type == pa.string() and len(cells):
             unpadded = pc.replace_substring_regex(column.cast(pa.binary()), _PADDING, "")
@@ -175,6 +182,13 @@ class Filter:
 
 _HASHED = pa.string(), pa.binary(), pa.uuid()
 _UNFIT = pa.ArrowException, ValueError, ArithmeticError
+
+
+def _remarks(condition: Condition) -> dict[str, str]:
+    """By their first words, the lines that may have a remark, unless that word is a value too."""
+    plain = {value for value in condition.values if isinstance(value, Cell)}
+    lines = (value for value in condition.values if isinstance(value, Remarked))
+    return {word: str(line) for line in lines if (word := line.split()[0]) not in plain}
 
 
 def _fits(column: pa.ChunkedArray, operator: str, value: Any) -> bool:

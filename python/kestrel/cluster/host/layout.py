@@ -7,7 +7,6 @@ import json
 import os
 import random
 import socket
-from collections import defaultdict
 from dataclasses import dataclass, fields, replace
 from itertools import zip_longest
 from pathlib import Path
@@ -25,7 +24,7 @@ from kestrel.cluster.config import (
     check_name,
 )
 from kestrel.cluster.errors import ConfigError
-from kestrel.cluster.host import credentials
+from kestrel.cluster.host import copysets, credentials
 from kestrel.cluster.processes import private_folder
 from kestrel.errors import ConflictError, InputError
 
@@ -127,15 +126,7 @@ def add_hosts(config: Config, new: list[Machine]) -> Config:
     hosts, all_nodes = _lay_out(
         machines, NodeSize(nodes[0].cores, nodes[0].memory), config.hosts, config.nodes
     )
-    racks_of = defaultdict(list)
-    for host in config.hosts.values():
-        racks_of[config.copyset(host.name)].append(host.rack)
-    for machine in new:
-        _, _, smallest = min(
-            (len(racks), racks.count(machine.rack), name) for name, racks in racks_of.items()
-        )
-        racks_of[smallest].append(machine.rack)
-        hosts[machine.name] = replace(hosts[machine.name], copyset=smallest)
+    hosts = copysets.joined(config, hosts)
     grown = replace(config, hosts=hosts, nodes=all_nodes)
     grown.save()
     credentials.write_read_only(grown)

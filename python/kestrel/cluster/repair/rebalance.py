@@ -1,6 +1,7 @@
 """Gives a node that holds far less than its share, as a new one does, files from the others of its copyset.
 
 Each node gives only what it holds above the copyset's mean, so all can do that at once without overfilling anyone.
+The same is then done within each rack, since with two racks no copy may leave its own.
 """
 
 import random
@@ -34,19 +35,20 @@ def moves(
             loads[holder] += file.size
             if holder == giver:
                 held.append((folder, file))
-    if not held:
-        return
-    mean = sum(loads.values()) / len(loads)
-    light = [
-        node for node, load in loads.items() if load < min(_LIGHT_SHARE * mean, mean - _DEFICIT_BYTES_MIN)
-    ]
-    for folder, file in random.sample(held, len(held)):
-        others = [holder for holder in present(file.nodes, repair.members) if holder != giver]
-        # A taker must be as good a place for the file as this node is.
-        best = next(iter(repair.redundancy.ranked(others, [giver, *light])), [])
-        takers = [node for node in best if node != giver and loads[node] < mean]
-        if takers and loads[giver] - file.size / 2 > mean:
-            taker = random.choice(takers)
-            loads[giver] -= file.size
-            loads[taker] += file.size
-            yield folder, file, taker
+    for rack in (None, giver.rack) if held else ():
+        peers = [node for node in loads if rack in (None, node.rack)]
+        mean = sum(loads[node] for node in peers) / len(peers)
+        light = [node for node in peers if loads[node] < min(_LIGHT_SHARE * mean, mean - _DEFICIT_BYTES_MIN)]
+        offered, held = random.sample(held, len(held)), []
+        for folder, file in offered:
+            others = [holder for holder in present(file.nodes, repair.members) if holder != giver]
+            # A taker must be as good a place for the file as this node is.
+            best = next(iter(repair.redundancy.ranked(others, [giver, *light])), [])
+            takers = [node for node in best if node != giver and loads[node] < mean]
+            if takers and loads[giver] - file.size / 2 > mean:
+                taker = random.choice(takers)
+                loads[giver] -= file.size
+                loads[taker] += file.size
+                yield folder, file, taker
+            else:
+                held.append((folder, file))
