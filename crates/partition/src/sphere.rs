@@ -33,14 +33,31 @@ impl Sphere {
         u32::from(!self.surely_holds(vector, 0.0) && self.distance(vector) > self.radius)
     }
 
-    /// The parts that a ball may reach, by the triangle inequality. Both tests are strict.
+    /// For each part, a true distance that none of its points is nearer to `query` than. It is negative for the query's own part.
+    ///
+    /// Let `c` be the centre and `R` the radius. A computed distance is within `ε` = 2⁻⁴⁰ of the true one, relatively, since no
+    /// square of a difference of float32 values overflows or underflows in float64. So [`Sphere::part`] puts a point `y` inside
+    /// only if `|y − c| ≤ R (1 + ε)`, and outside only if `|y − c| ≥ R (1 − ε)`. With `a` the computed distance of the query `x`,
+    ///
+    /// ```text
+    ///     inside:   |x − y|  ≥  |x − c| − |y − c|  ≥  a − R − ε (a + R)
+    ///     outside:  |x − y|  ≥  |y − c| − |x − c|  ≥  R − a − ε (a + R)
+    /// ```
+    ///
+    /// [`SLACK`] is over a thousand times `ε`, so it also covers the four roundings here, each under `2⁻⁵² (a + R)`.
     #[inline(always)]
-    pub(crate) fn parts_within(&self, query: &[f32], radius: f64) -> std::ops::Range<usize> {
-        if self.surely_holds(query, radius) {
-            return 0..1;
-        }
+    pub(crate) fn gaps(&self, query: &[f32]) -> [f64; 2] {
         let away = self.distance(query);
-        let margin = radius + SLACK * (away + self.radius);
-        usize::from(away - self.radius > margin)..2 - usize::from(self.radius - away > margin)
+        let margin = SLACK * (away + self.radius);
+        [away - self.radius - margin, self.radius - away - margin]
+    }
+
+    /// The part that holds all of a ball, if one does.
+    #[inline(always)]
+    pub(crate) fn only_part(&self, query: &[f32], radius: f64) -> Option<usize> {
+        if self.surely_holds(query, radius) {
+            return Some(0);
+        }
+        self.gaps(query).iter().position(|&gap| gap > radius).map(|missed| 1 - missed)
     }
 }

@@ -1,4 +1,7 @@
 //! Which regions a ball may reach.
+//!
+//! A cell lies within one part of every node above it, so a distance to any of those parts bounds the distance to the cell.
+//! The diagrams on its path give one [`HalfSpace`], and the spheres one *floor*, the largest of their gaps. The larger bound counts.
 
 use std::ops::Range;
 
@@ -67,8 +70,8 @@ struct Ask<'a, F> {
 /// A descent of the tree, with buffers that last from one query to the next.
 pub struct Walk<'a> {
     plan: &'a Plan,
-    /// Nodes still to be entered, each with the half-space at the same place in `half_spaces`.
-    pending: Vec<u32>,
+    /// Nodes still to be entered, each with its floor, and with the half-space at the same place in `half_spaces`.
+    pending: Vec<(u32, f64)>,
     half_spaces: Vec<HalfSpace>,
     entry: HalfSpace,
     half_space: HalfSpace,
@@ -150,13 +153,13 @@ impl<'a> Walk<'a> {
                 Child::Cell(_) => break,
             }
         }
-        self.pending.push(top);
+        self.pending.push((top, 0.0));
         let root = &mut self.half_spaces[0];
         root.normal.fill(0.0);
         (root.tilt, root.offset, root.horizon) = (0.0, 0.0, f64::INFINITY);
-        while let Some(node) = self.pending.pop() {
+        while let Some((node, floor)) = self.pending.pop() {
             std::mem::swap(&mut self.entry, &mut self.half_spaces[self.pending.len()]);
-            self.enter(simd, node as usize, ask);
+            self.enter(simd, node as usize, floor, ask);
         }
     }
 
@@ -169,16 +172,13 @@ impl<'a> Walk<'a> {
             Splitter::Diagram(diagram) => {
                 self.view.is_within_inradius(diagram, leader, query, radius).then(|| children[leader])
             }
-            Splitter::Sphere(sphere) => match children[sphere.parts_within(query, radius)] {
-                [child] => Some(child),
-                _ => None,
-            },
+            Splitter::Sphere(sphere) => sphere.only_part(query, radius).map(|part| children[part]),
             Splitter::Whole => None,
         }
     }
 
     #[inline(always)]
-    fn enter<S: Simd>(&mut self, simd: S, at: usize, ask: &Ask<impl Radius>) {
+    fn enter<S: Simd>(&mut self, simd: S, at: usize, floor: f64, ask: &Ask<impl Radius>) {
         let &Ask { query, own_radius, radius, home, strips, ref each } = ask;
         let (node, strips) = (&self.plan.nodes[at], strips.0.get(at).and_then(Option::as_ref));
         let diagram = match &node.splitter {
@@ -188,25 +188,24 @@ impl<'a> Walk<'a> {
                 self.leaders[at] = self.view.leader;
                 Some(diagram)
             }
-            splitter => {
+            _ => {
                 self.view.survivors.clear();
-                self.view.survivors.extend(match splitter {
-                    Splitter::Sphere(sphere) => sphere.parts_within(query, radius),
-                    _ => 0..node.children.len(),
-                });
+                self.view.survivors.extend(0..node.children.len());
                 None
             }
         };
+        let gaps =
+            if let Splitter::Sphere(sphere) = &node.splitter { Some(sphere.gaps(query)) } else { None };
         for survivor in 0..self.view.survivors.len() {
             let index = self.view.survivors[survivor];
+            let floor = gaps.map_or(floor, |gaps| floor.max(gaps[index]));
             let radii = match node.children[index] {
                 // Even a near half-space helps to rule out the cells behind it.
                 Child::Node(_) => 0.0..radius,
                 Child::Cell(cell) => {
                     let region = Some(self.plan.region_of(cell)).filter(|region| !home.contains(region));
-                    let bound = diagram.map_or(0.0, |diagram| {
-                        self.view.bisector_bound(diagram, index) * (1.0 - CONTRACT_SLACK)
-                    });
+                    let bound = diagram.map_or(0.0, |diagram| self.view.bisector_bound(diagram, index));
+                    let bound = bound.max(floor) * (1.0 - CONTRACT_SLACK);
                     let Some(radius) = region.and_then(|region| each(region, bound, &self.found)) else {
                         continue;
                     };
@@ -217,20 +216,19 @@ impl<'a> Walk<'a> {
             if let Some(diagram) = diagram {
                 self.view.tighten(simd, diagram, index, radii.clone(), &mut self.half_space);
             }
+            let bound = self.half_space.bound().max(floor);
             // Strict: a point at exactly the radius may still win its tie.
-            if self.half_space.bound() > radii.end {
+            if bound > radii.end {
                 continue;
             }
             match node.children[index] {
-                Child::Cell(cell) => {
-                    self.found.push((self.plan.region_of(cell), below(self.half_space.bound())))
-                }
+                Child::Cell(cell) => self.found.push((self.plan.region_of(cell), below(bound))),
                 Child::Node(child) => {
                     match self.half_spaces.get_mut(self.pending.len()) {
                         Some(spare) => spare.copy_from(&self.half_space),
                         None => self.half_spaces.push(self.half_space.clone()),
                     }
-                    self.pending.push(child);
+                    self.pending.push((child, floor));
                 }
             }
         }

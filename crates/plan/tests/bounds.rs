@@ -4,7 +4,7 @@ mod support;
 
 use std::ops::Range;
 
-use kestrel_partition::{Plan, Strips, Walk};
+use kestrel_partition::{Child, Diagram, Frame, Node, Plan, Sphere, Splitter, Strips, Walk};
 use kestrel_search::{Points, squared_distance};
 use proptest::prelude::*;
 use support::{Dice, plan_of};
@@ -253,5 +253,46 @@ fn hostile_data_large_enough_for_a_probe_sample_has_a_finite_forecast() {
             "{shape:?}"
         );
         check_remote_queries(&planned.plan, &points.select(&Vec::from_iter(0..300))).unwrap();
+    }
+}
+
+/// Region 0 lies outside a sphere, and regions 1 and 2 are the halves of its inside.
+fn halved_ball(centre: &[f32], radius: f64) -> Plan {
+    let (dim, frame) = (centre.len(), Frame { centre: centre.to_vec(), scale: radius.max(1e-45).recip() });
+    let halves = Diagram::new(frame, &[vec![-1.0; dim], vec![1.0; dim]].concat(), &[0.0; 2]);
+    let sphere = Sphere { centre: centre.to_vec(), radius };
+    let nodes = vec![
+        Node { splitter: Splitter::Sphere(sphere), children: vec![Child::Node(1), Child::Cell(0)] },
+        Node { splitter: Splitter::Diagram(halves), children: vec![Child::Cell(1), Child::Cell(2)] },
+    ];
+    Plan { nodes, cell_regions: vec![0, 1, 2], regions: 3, cuts: Vec::new(), without_support: Vec::new() }
+}
+
+#[test]
+fn a_sphere_bounds_every_cell_beyond_it() {
+    let plan = halved_ball(&[0.0; 2], 1.0);
+    let mut walk = Walk::new(&plan, 2);
+    let from_outside = walk.reach(&[60.0, -80.0], 200.0, &(0..1));
+    assert!(from_outside.len() == 2 && from_outside.iter().all(|found| found.1 > 98.99), "{from_outside:?}");
+    assert!(walk.reach(&[0.25, 0.0], 200.0, &(1..3))[0].1 > 0.749);
+    // Another border's long radius takes the walk into a sphere that the point's own ball misses.
+    let found = walk.reach_each(&[60.0, -80.0], 98.0..200.0, &(0..1), &Strips::default(), |_, _| Some(98.0));
+    assert!(found.is_empty(), "{found:?}");
+}
+
+proptest! {
+    /// The points lie in line with the centre, where the triangle inequality is tight, and one is on the sphere or just outside it.
+    #[test]
+    fn the_bound_of_a_sphere_holds_where_it_is_tight(data in any_data(), is_inside: bool) {
+        let mut dice = Dice::new(data.seed);
+        let direction = Vec::from_iter((0..data.dim).map(|_| (4.0 * dice.signed()).round()));
+        let mut points = Points::with_capacity(data.dim, 0);
+        for step in [0.0, 1.0, 1e-9, 0.5, 1.0 - 1e-7, 1.0 + 1e-7, 3.0, 1e4, 1e9, 1e17, 1e30] {
+            let value = |along: &f64| (((data.offset + step * along) * data.scale) as f32).clamp(f32::MIN, f32::MAX);
+            points.push(0, &Vec::from_iter(direction.iter().map(value)));
+        }
+        let radius = squared_distance(points.vector(0), points.vector(1)).sqrt();
+        let radius = if is_inside { radius } else { radius.next_down().max(0.0) };
+        check_remote_queries(&halved_ball(points.vector(0), radius), &points)?;
     }
 }
