@@ -82,11 +82,19 @@ pub fn host_share(spec: &JobSpec, regions: u32) -> f64 {
     f64::from((regions * host_workers(spec)).div_ceil(spec.workers)) / f64::from(regions)
 }
 
+/// The share of so many regions that the fullest rack owns. Zero without racks.
+pub fn rack_share(spec: &JobSpec, regions: u32) -> f64 {
+    f64::from((regions * spec.rack_workers_max).div_ceil(spec.workers)) / f64::from(regions)
+}
+
 /// The most regions, up to this count, that give every host as many for each of its cores. Any more would make the
-/// busiest host slower, and copy more too.
+/// busiest host slower, and copy more too. Of fewer regions than hosts, every rack gets as many.
 pub fn even_over_hosts(spec: &JobSpec, regions: u32) -> u32 {
-    let each = regions * host_workers(spec) / spec.workers;
-    if each == 0 { regions } else { (each * spec.workers).div_ceil(host_workers(spec)).min(regions) }
+    let even = |workers: u32| {
+        let each = regions * workers / spec.workers;
+        (each > 0).then(|| (each * spec.workers).div_ceil(workers).min(regions))
+    };
+    even(host_workers(spec)).or(even(spec.rack_workers_max)).unwrap_or(regions)
 }
 
 /// One region for each node. Where nodes cannot lend each other cores, one is left without, to take over from a lost one.

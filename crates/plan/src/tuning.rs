@@ -188,10 +188,10 @@ pub const BORDER_BYTES_ERROR: f64 = 0.04;
 pub const SPARE_NODE_WORKERS_MIN: u32 = 32;
 /// Bytes are spent on speed only up to this share of the limit. The rest is for spare copies and lost hosts.
 pub const DIRECT_LIMIT_SHARE: f64 = 0.725;
-/// To keep to what is left of its limit, a retry may take this many times as long as a first run, or so many seconds
-/// longer if that is more. Chosen, so that a nightly job still ends in its night.
-pub const RETRY_SLOWDOWN_MAX: f64 = 3.0;
-pub const RETRY_DELAY_SECONDS: f64 = 120.0;
+/// To keep room for a rack, or to what earlier runs have left of its limit, a job may take this many times as long, or
+/// so many seconds longer if that is more. Chosen, so that a nightly job still ends in its night.
+pub const THRIFT_SLOWDOWN_MAX: f64 = 3.0;
+pub const THRIFT_DELAY_SECONDS: f64 = 120.0;
 /// The share of a direct exchange's replication that is saved by sizing a cluster's pieces by their home search alone
 /// (`journal/designs/direct-exchange.md`).
 pub const LARGE_PIECES_SAVING: f64 = 0.04;

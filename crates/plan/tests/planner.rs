@@ -394,6 +394,29 @@ fn a_small_cluster_keeps_room_for_a_whole_host_or_says_that_it_cannot() {
 }
 
 #[test]
+fn a_cluster_with_racks_keeps_room_for_the_largest_or_says_that_it_cannot() {
+    let points = points(200_000, |_, dice| cloud(9, dice));
+    let summary = |rack_workers_max, limit, deadline_seconds| {
+        let spec =
+            JobSpec { hosts: 24, host_workers_max: 1, max_replication: Some(limit), ..job(&points, 24) };
+        plan_job(&JobSpec { rack_workers_max, deadline_seconds, ..spec }, &points).summary
+    };
+    let mut thriftier = 0;
+    for limit in [1.6, 1.8, 2.0] {
+        let (plain, racked) = (summary(0, limit, None), summary(12, limit, None));
+        assert!(1.5 * racked.chosen.replication < limit && racked.warning.is_none(), "{racked:?}");
+        thriftier += u32::from(1.5 * plain.chosen.replication > limit);
+    }
+    assert!(thriftier > 0);
+    // No slower plan meets this deadline.
+    let hurried = summary(12, 2.0, Some(summary(0, 2.0, None).chosen.seconds));
+    assert!(
+        hurried.warning.as_ref().is_some_and(|warning| warning.contains("loss of a rack")),
+        "{hurried:?}"
+    );
+}
+
+#[test]
 fn a_retry_keeps_to_what_is_left_of_the_limit_or_says_that_it_cannot() {
     let points = points(200_000, |_, dice| cloud(9, dice));
     let summary = |spent: f64| {

@@ -60,6 +60,9 @@ pub struct JobSpec {
     /// The most nodes that one host has. Zero if unknown.
     #[serde(default)]
     pub host_workers_max: u32,
+    /// The most nodes that one rack has. Zero unless the cluster names several racks.
+    #[serde(default)]
+    pub rack_workers_max: u32,
     /// A worker's tasks share its threads, and one task can use them all.
     pub worker_threads: u32,
     /// Shared by the tasks that a worker runs at once.

@@ -46,26 +46,53 @@ struct Planner<'a> {
 
 /// The best plan, or the reason why the job is refused.
 ///
-/// A retry keeps to what earlier runs have left of the limit, if a plan can that is not much slower. Any job can be made
-/// to copy next to nothing, by giving all of it to one machine, but its answer is worth more than the bytes.
+/// A job keeps room for its largest rack, and a retry keeps to what earlier runs have left of the limit, if a plan can
+/// that is not much slower. Any job can be made to copy next to nothing, by giving all of it to one machine, but it would
+/// then not end in its night.
 pub fn choose(spec: &JobSpec, density: &DensityModel, cancelled: Cancelled) -> Result<(Plan, PlanSummary)> {
-    let usual = choose_under_limit(spec, density, cancelled)?;
-    let Some(left) = replication_left(spec) else { return Ok(usual) };
+    let (usual, has_room_for_a_rack) = choose_under_limit(spec, Loss::Host, density, cancelled)?;
     let seconds = usual.1.chosen.seconds;
-    let seconds_max = (RETRY_SLOWDOWN_MAX * seconds).max(seconds + RETRY_DELAY_SECONDS);
-    let rest = JobSpec {
-        max_replication: Some(left),
-        earlier_bytes: 0,
-        deadline_seconds: Some(spec.deadline_seconds.map_or(seconds_max, |own| own.min(seconds_max))),
-        ..spec.clone()
+    let seconds_max = (THRIFT_SLOWDOWN_MAX * seconds).max(seconds + THRIFT_DELAY_SECONDS);
+    let slower = |spec: &JobSpec, loss, will_do: &dyn Fn(&Forecast) -> bool| {
+        let deadline_seconds = Some(spec.deadline_seconds.map_or(seconds_max, |own| own.min(seconds_max)));
+        match choose_under_limit(&JobSpec { deadline_seconds, ..spec.clone() }, loss, density, cancelled) {
+            // Every attempt that ends must make the same plan.
+            Err(TaskError::Cancelled) => Err(TaskError::Cancelled),
+            lean => Ok(lean
+                .ok()
+                .map(|(lean, _)| lean)
+                .filter(|lean| will_do(&lean.1.chosen) && lean.1.chosen.seconds <= seconds_max)),
+        }
     };
-    let will_do = |chosen: &Forecast| chosen.replication <= left && chosen.seconds <= seconds_max;
-    match choose_under_limit(&rest, density, cancelled) {
-        Ok(lean) if will_do(&lean.1.chosen) => Ok(lean),
-        // Every attempt that ends must make the same plan.
-        Err(TaskError::Cancelled) => Err(TaskError::Cancelled),
-        _ => Ok(usual),
+    let (mut spec, mut best) = (spec.clone(), usual);
+    if let Some(left) = replication_left(&spec) {
+        spec = JobSpec { max_replication: Some(left), earlier_bytes: 0, ..spec };
+        best = slower(&spec, Loss::Host, &|chosen| chosen.replication <= left)?.unwrap_or(best);
     }
+    if let Some(limit) = spec.max_replication.filter(|_| spec.regions.is_none() && spec.queries.is_none())
+        && spec.rack_workers_max > 0
+        && spec.earlier_bytes == 0
+        && !has_room_for_a_rack
+    {
+        best = slower(&spec, Loss::Rack, &|chosen| after_loss(&spec, chosen) <= limit)?.unwrap_or(best);
+    }
+    Ok(best)
+}
+
+/// The largest fault that a plan keeps room for.
+#[derive(Clone, Copy, PartialEq)]
+enum Loss {
+    Host,
+    Rack,
+}
+
+fn without_racks(spec: &JobSpec) -> JobSpec {
+    JobSpec { rack_workers_max: 0, ..spec.clone() }
+}
+
+/// Where replication would end if the largest host or rack were lost in the last round.
+fn after_loss(spec: &JobSpec, chosen: &Forecast) -> f64 {
+    chosen.replication * (1.0 + repeated_share(lost_share(spec, chosen.layout.regions)))
 }
 
 /// What a retry has left of its limit, if anything. It is rounded down, as warnings show it.
@@ -78,11 +105,14 @@ fn earlier_replication(spec: &JobSpec) -> f64 {
     spec.earlier_bytes as f64 / spec.input_bytes().max(1) as f64
 }
 
+/// Also returns whether the plan has room for the largest fault of all, whichever `loss` it was made for.
 fn choose_under_limit(
-    spec: &JobSpec,
+    job: &JobSpec,
+    loss: Loss,
     density: &DensityModel,
     cancelled: Cancelled,
-) -> Result<(Plan, PlanSummary)> {
+) -> Result<((Plan, PlanSummary), bool)> {
+    let spec = &if loss == Loss::Rack { job.clone() } else { without_racks(job) };
     let mut planner = Planner {
         spec,
         density,
@@ -120,8 +150,9 @@ fn choose_under_limit(
     alternatives.extend(planner.tried.into_iter().map(|tried| tried.outlook.forecast));
     alternatives.sort_by_key(|forecast| forecast.layout.regions);
     alternatives.dedup_by_key(|forecast| forecast.layout.regions);
+    let has_room = is_lean(job, &outlook, 1.0);
     let summary = PlanSummary {
-        warning: verdict(spec, &outlook, &alternatives)?,
+        warning: verdict(job, &outlook, &alternatives)?,
         chosen: outlook.forecast,
         alternatives,
         region_seconds: outlook.home_seconds.iter().map(|&seconds| seconds as f32).collect(),
@@ -132,7 +163,7 @@ fn choose_under_limit(
         repeat_share: density.repeat_share,
         quantities: outlook.quantities,
     };
-    Ok((plan, summary))
+    Ok(((plan, summary), has_room))
 }
 
 impl Planner<'_> {
@@ -353,12 +384,12 @@ fn excess(spec: &JobSpec, outlook: &Outlook, lost_share_max: f64) -> f64 {
     (replication + room - spec.max_replication.unwrap_or(f64::INFINITY)).max(overflow)
 }
 
-/// The share of the regions that a job must be able to lose: its largest host's. On one host, it can lose only a worker.
+/// The share of the regions that a job must be able to lose: its largest host's or rack's. On one host, it can lose only a worker.
 fn lost_share(spec: &JobSpec, regions: u32) -> f64 {
     match (spec.workers, spec.host_count()) {
         (..=1, _) => 0.0,
         (_, ..=1) => SMALL_LOSS_SHARE,
-        _ => host_share(spec, regions),
+        _ => host_share(spec, regions).max(rack_share(spec, regions)),
     }
 }
 
@@ -440,7 +471,7 @@ fn verdict(spec: &JobSpec, outlook: &Outlook, alternatives: &[Forecast]) -> Resu
     // A tiny job is mostly headers, and nobody minds them.
     let is_tiny = chosen.replication * spec.input_bytes() as f64 <= 1e6;
     let limit = spec.max_replication.filter(|_| spec.regions.is_none() && !is_tiny).unwrap_or(f64::INFINITY);
-    let after_loss = chosen.replication * (1.0 + repeated_share(lost_share(spec, chosen.layout.regions)));
+    let losses = [("host", after_loss(&without_racks(spec), chosen)), ("rack", after_loss(spec, chosen))];
     if chosen.replication > limit {
         let fitting =
             if spec.deadline_seconds.is_some() { "meets the deadline" } else { "fits the machines" };
@@ -460,9 +491,11 @@ fn verdict(spec: &JobSpec, outlook: &Outlook, alternatives: &[Forecast]) -> Resu
              stays under a replication of {limit} with that",
             earlier_replication(spec)
         ));
-    } else if after_loss > limit && spec.queries.is_none() {
+    } else if let Some((what, after_loss)) = losses.into_iter().find(|(_, after)| *after > limit)
+        && spec.queries.is_none()
+    {
         problems.push(format!(
-            "no plan keeps room under a replication of {limit} for the loss of a host, which would take this one \
+            "no plan that is quick enough keeps room under a replication of {limit} for the loss of a {what}, which would take this one \
              from about {:.2} to {after_loss:.2}",
             chosen.replication
         ));

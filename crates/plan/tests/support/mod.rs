@@ -141,6 +141,7 @@ pub fn cluster_job(dim: usize, points: u64, shards: u32, workers: u32) -> JobSpe
         workers,
         hosts: 0,
         host_workers_max: 0,
+        rack_workers_max: 0,
         worker_threads: 1,
         worker_memory_bytes: 4 << 30,
         worker_disk_bytes: None,

@@ -103,6 +103,7 @@ pub fn spec(k: usize, regions: Option<u32>) -> JobSpec {
         workers: 1,
         hosts: 0,
         host_workers_max: 0,
+        rack_workers_max: 0,
         worker_threads: 1,
         worker_memory_bytes: 1 << 32,
         worker_disk_bytes: None,

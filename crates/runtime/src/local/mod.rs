@@ -140,6 +140,7 @@ pub fn run(
         workers: 1,
         hosts: 0,
         host_workers_max: 0,
+        rack_workers_max: 0,
         worker_threads: budget.threads as u32,
         worker_memory_bytes: budget.task_bytes,
         sample_rows_max: None,
