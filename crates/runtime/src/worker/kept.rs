@@ -58,6 +58,7 @@ impl Attempt<'_> {
         let parcel =
             Parcel { format: TASK_FORMAT, plan_checksum, kind, attempt, stat, pieces: pieces.collect() };
         let json = serde_json::to_vec(&parcel).expect("a label is plain data");
+        self.flush_held([name.clone(), label.clone()]);
         folder
             .write_blob(&label, &json, Durability::Scratch)
             .inspect_err(|_| drop(folder.delete(&name)))
@@ -108,6 +109,7 @@ impl Attempt<'_> {
             None => self.with_held_as_kept(self.receipt(Err(TaskError::Cancelled), Vec::new(), 0.0)),
         };
         let _ = self.worker.folder.write_blob(&name, &stored(&receipt), Durability::Scratch);
+        self.flush_held([name]);
     }
 
     /// For as long as it moves bytes that the receipt does not show. An attempt with none is charged in full.
@@ -173,7 +175,7 @@ impl Attempt<'_> {
 
     /// `None` unless to charge the attempt in full would be far off. That is so if it holds an input, and for `route`,
     /// which moves most of a job's bytes, and moves nothing until its very end.
-    fn interim_name(&self) -> Option<Name> {
+    pub(super) fn interim_name(&self) -> Option<Name> {
         let path = protocol::interim_receipt_path(&self.assignment.folder, self.assignment.attempt);
         Name::new(&path)
             .ok()

@@ -1,9 +1,10 @@
 //! Running one attempt at one task on a node, against its own disk and its peers' stores.
 //!
-//! No attempt waits for `fsync`. Durable outputs are written here and on a node of another host, both
-//! start syncing in the background, and the coordinator confirms them before it commits.
+//! No attempt waits for its outputs to be synced. Durable ones are written here and on a node of another host, both
+//! start syncing in the background, and the coordinator confirms them before it commits. For the others, see `flushing`.
 
 mod attempts;
+mod flushing;
 mod inputs;
 mod kept;
 mod outputs;
@@ -28,6 +29,7 @@ use kestrel_task::{
 };
 
 use self::attempts::{Attempts, Running};
+use self::flushing::Flushers;
 use self::inputs::{PlanCache, Reads};
 use self::outputs::Outputs;
 use self::turn::{Core, Loan, Turn};
@@ -66,6 +68,7 @@ pub struct Worker {
     plans: PlanCache,
     cache: Cache,
     core: Core,
+    flushers: OnceLock<Flushers>,
     /// How many calls to other nodes are being waited for.
     peer_waits: AtomicU32,
     /// See [`Self::has_advanced`].
@@ -92,6 +95,7 @@ impl Worker {
             plans,
             cache: Cache::default(),
             core: Core::new(threads),
+            flushers: OnceLock::new(),
             peer_waits: AtomicU32::new(0),
             advanced: AtomicBool::new(false),
             plan_checksums: Mutex::default(),
@@ -158,6 +162,7 @@ impl Worker {
         let path = protocol::receipt_path(&assignment.folder, assignment.attempt);
         let _ = attempt.keep(&path, stored(&receipt).into(), &self.client);
         attempt.release_held(&receipt);
+        attempt.flush_work(&receipt, &path);
         running.end(&receipt);
         receipt
     }
@@ -232,10 +237,12 @@ impl Attempt<'_> {
         self.check_plan()?;
         self.failpoint("start")?;
         let Assignment { folder, attempt, task, stage, .. } = self.assignment;
+        let mut mark = None;
         // Round 0 moves nothing that counts as replication.
         if stage.round > 0 {
             let client = self.worker.client.clone().without_accusing();
             let _ = self.keep(&protocol::mark_path(folder, *attempt, *task), Bytes::new(), &client);
+            mark = self.flush_mark();
             self.leave_interim_receipt(&[]);
         }
         // The plan's figure for a task's memory covers its own region's files, and no others.
@@ -247,6 +254,7 @@ impl Attempt<'_> {
         self.failpoint("computed")?;
         if let Ok(output) = &output {
             self.success.get_or_init(|| (output.clone(), *cpu_seconds));
+            self.waiting(|waits| &mut waits.outputs, || self.secure_mark(mark));
         }
         // If an output failed, that is the cause of whatever the task made of it.
         let output = self

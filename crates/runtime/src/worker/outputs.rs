@@ -132,7 +132,7 @@ impl Attempt<'_> {
         Ok(None)
     }
 
-    fn output_name(&self, kind: Kind) -> Result<Name> {
+    pub(super) fn output_name(&self, kind: Kind) -> Result<Name> {
         self.name(FileId { kind, index: self.assignment.task.index })
     }
 
