@@ -11,7 +11,8 @@ use crate::job::Job;
 use crate::needs::Need;
 use crate::policy::{
     COPIED_SHARE_MAX, FORECAST_MARGIN_MIN, LOST_HOSTS_SHARE, OVERRUN_REPLICATION_MAX, REBUILD_COPIES,
-    RESERVE_REPLICATION, RESERVED_COPIES_PER_REGION, UNWRITTEN_MARGINS, WARNED_BYTES_MIN,
+    RESERVE_REPLICATION, RESERVED_COPIES_PER_REGION, UNEVEN_LOSS_SHARE_MAX, UNWRITTEN_MARGINS,
+    WARNED_BYTES_MIN,
 };
 use crate::protocol::NodeId;
 use crate::regions::state_inputs;
@@ -26,8 +27,10 @@ pub struct Budget {
     /// By how much that may be wrong, either way.
     margin: f64,
     /// What the loss of one host must cost.
+    host_loss: f64,
+    /// The same for all the losses that are planned for and have yet to happen, which always include one more host.
     loss: f64,
-    /// That, and the copies that shorten its recovery.
+    /// That, and the copies that shorten the recovery of one host.
     reserve: f64,
     /// What it would cost to rebuild the regions of all the hosts whose loss is planned for.
     planned_losses: f64,
@@ -39,6 +42,10 @@ pub struct Budget {
     is_set_back: bool,
     /// Whether fixed regions put the plan itself over the limit, so that waiting for a slow node could not keep it.
     is_overridden: bool,
+    /// See [`Self::awaits_return`].
+    awaits_return: bool,
+    /// See [`Self::is_hopeless`].
+    is_hopeless: bool,
 }
 
 impl Budget {
@@ -78,7 +85,8 @@ impl Budget {
         let lost_share = host_share.max(1.0 / f64::from(plan.chosen.layout.regions));
         // A job that has one host cannot outlive it.
         let lost_share = if host_share < 1.0 { lost_share } else { lost_share.min(COPIED_SHARE_MAX) };
-        self.loss = lost_share * ordinary;
+        self.host_loss = lost_share * ordinary;
+        self.loss = self.host_loss.max(share_yet_to_lose(job) * ordinary);
         let [least, most] = RESERVED_COPIES_PER_REGION
             .map(|copies| self.loss + lost_share.min(COPIED_SHARE_MAX) * copies * input_bytes);
         self.reserve = (RESERVE_REPLICATION * input_bytes).clamp(least, most);
@@ -96,6 +104,13 @@ impl Budget {
             let fresh = self.expected - ordinary + OVERRUN_REPLICATION_MAX * input_bytes;
             self.extra_max.get_or_insert(job.setup.history.extra_bytes_max.unwrap_or(fresh));
         }
+        let is_counted_on = self.expected > WARNED_BYTES_MIN && spec.queries.is_none();
+        self.awaits_return = is_counted_on
+            && self.limit.is_some_and(|limit| certain <= limit)
+            && self.slack() < FORECAST_MARGIN_MIN * ordinary
+            && job.needs.has_redos()
+            && job.expects_a_return();
+        self.is_hopeless = is_counted_on && !self.awaits_return && self.slack() + doubt < 0.0;
         self.is_set_back =
             job.metrics.earlier_bytes() > 0 || self.limit.is_some_and(|limit| ordinary <= limit);
     }
@@ -110,8 +125,19 @@ impl Budget {
         self.extra_max.is_some()
     }
 
+    /// Whether lost work must wait for its node, since to do it again would take the job over its limit.
+    pub fn awaits_return(&self) -> bool {
+        self.awaits_return
+    }
+
+    /// Whether the bytes so far and the work that must still be done pass the limit, so that only time is left to save.
+    /// Unlike [`Self::is_limit_out_of_reach`], this ceases if lost files return.
+    pub fn is_hopeless(&self) -> bool {
+        self.is_hopeless
+    }
+
     /// The bytes that optional copies may add. Those of a recovery may use the part of the reserve that is meant for
-    /// them, but must leave what the next loss would cost.
+    /// them, but must leave what the losses to come would cost.
     pub fn room(&self, is_recovering: bool) -> f64 {
         match self.extra_max {
             Some(_) if self.is_set_back => self.slack(),
@@ -136,7 +162,17 @@ impl Budget {
     /// The bytes that it may cost to do without a slow or stuck node in the cheapest way, which is what the reserve is
     /// for.
     pub fn room_for_fault(&self) -> f64 {
-        if self.is_overridden { f64::INFINITY } else { self.unspent() }
+        match self.extra_max {
+            _ if self.is_overridden => f64::INFINITY,
+            // While any of the allowance is left it pays for one more host, however few the hosts are.
+            Some(_) if self.is_hopeless && self.unspent() > 0.0 => self.unspent().max(self.host_loss),
+            _ => self.unspent(),
+        }
+    }
+
+    /// The same for this node. If it is only waiting for another, the reserve is kept for the loss of that one.
+    pub fn room_to_do_without(&self, job: &Job, node: NodeId) -> f64 {
+        if job.nodes[node].waits_for_peer { self.room(false) } else { self.room_for_fault() }
     }
 
     /// What is left under the limit. A limit that is out of reach gives way to a fixed allowance.
@@ -167,6 +203,19 @@ impl Budget {
     pub fn spend(&mut self, bytes: f64) {
         self.expected += bytes;
     }
+}
+
+/// The share of the job's bytes that the rest of its planned losses would repeat. They are some of its hosts, or its
+/// largest rack if the plan has room for that.
+fn share_yet_to_lose(job: &Job) -> f64 {
+    let (spec, nodes) = (&job.setup.spec, job.nodes.ids().len().max(1) as f64);
+    let regions = f64::from(job.graph.regions().max(1));
+    let rack = (regions * job.nodes.largest_rack() as f64 / nodes).ceil() / regions;
+    let after_rack = job.plan().map_or(0.0, |plan| plan.chosen.replication) * (1.0 + rack);
+    let rack = if spec.max_replication.is_some_and(|limit| after_rack <= limit) { rack } else { 0.0 };
+    let is_lost = |node: &NodeId| !job.nodes[*node].address.is_empty() && !job.nodes.is_readable(*node);
+    let share = rack.max(LOST_HOSTS_SHARE) - job.nodes.ids().filter(is_lost).count() as f64 / nodes;
+    share + share.min(UNEVEN_LOSS_SHARE_MAX)
 }
 
 /// The bytes of state that the task would read from other nodes, if it ran on this one.

@@ -1,5 +1,6 @@
 //! All that is known of a job at one moment. The types that decide read it, and only the schedule changes it.
 
+use std::collections::HashMap;
 use std::sync::Arc;
 
 use kestrel_task::{Class, FileId, Graph, Kind, Pace, PlanSummary, TaskId, Width};
@@ -12,7 +13,7 @@ use crate::needs::Needs;
 use crate::nodes::Nodes;
 use crate::policy::{
     ABSENCE_PATIENCE_SECONDS, HOPELESS_LATENESS, HUNG_AT_REST_SECONDS_MIN, HUNG_LATENESS, HUNG_SECONDS,
-    HUNG_STALLS, SHARD_COPIES_IN_MEMORY, UNSEEN_BYTES_PER_NEIGHBOUR, UNSEEN_LEADS_SHARE,
+    HUNG_STALLS, SHARD_COPIES_IN_MEMORY, STALLED_SECONDS, UNSEEN_BYTES_PER_NEIGHBOUR, UNSEEN_LEADS_SHARE,
     UNSEEN_LIGHT_COPY_SHARE, UNSEEN_PART_STATE_SHARE, UNSEEN_STATE_SHARE,
 };
 use crate::protocol::{self, NodeId};
@@ -32,6 +33,8 @@ pub struct Job {
     pub now: f64,
     /// Time with nothing in flight, since anything last succeeded.
     pub idle_seconds: f64,
+    /// Whether the budget has found that no wait can keep the job under its limit on replication.
+    pub is_waiting_vain: bool,
     pub lineage: Lineage,
     /// What the latest step found to be needed.
     pub needs: Needs,
@@ -59,6 +62,7 @@ impl Job {
         Job {
             now,
             idle_seconds: setup.history.idle_seconds,
+            is_waiting_vain: false,
             pace,
             lineage: Lineage::new(Arc::clone(&graph), setup.shards.iter().map(shard).collect()),
             needs: Needs::default(),
@@ -72,10 +76,29 @@ impl Job {
         }
     }
 
-    /// Has the lineage find which files are short of copies, with the nodes as they are now.
-    pub fn review_files(&mut self) {
+    /// Has the lineage find which files are short of copies, with the nodes as they are now. Returns whether those have changed.
+    pub fn review_files(&mut self) -> bool {
         let location = |node| self.nodes.is_readable(node).then(|| self.nodes.location(node));
-        self.lineage.review(self.nodes.ids().map(location).collect(), self.setup.redundancy);
+        self.lineage.review(self.nodes.ids().map(location).collect(), self.setup.redundancy)
+    }
+
+    /// Takes note of the files that these nodes hold, given as (path, checksum). Returns those that tasks are known to have written.
+    pub fn add_holders(&mut self, listings: Vec<(NodeId, Vec<(String, String)>)>) -> Vec<(FileId, NodeId)> {
+        if listings.iter().all(|(_, held)| held.is_empty()) {
+            return Vec::new();
+        }
+        let kinds = self.graph.kinds().filter(|kind| *kind != Kind::Shard);
+        let written = kinds.flat_map(|kind| self.lineage.files(kind));
+        let ids: HashMap<_, _> =
+            written.map(|(id, file)| ((self.path(id), file.checksum.clone()), id)).collect();
+        let mut copies = Vec::new();
+        for (node, held) in listings {
+            for &id in held.iter().filter_map(|file| ids.get(file)) {
+                self.lineage.file_mut(id).expect("it was just listed").add_holder(node);
+                copies.push((id, node));
+            }
+        }
+        copies
     }
 
     /// `None` until round 0 has ended.
@@ -98,9 +121,23 @@ impl Job {
         self.is_fit(node) || self.nodes.can_work(node) && !self.stragglers[node].is_stuck
     }
 
+    /// For how long the job waits for a node, where it has no room to do without it.
+    fn patience_seconds(&self) -> f64 {
+        let seconds = if self.is_waiting_vain { STALLED_SECONDS } else { ABSENCE_PATIENCE_SECONDS };
+        seconds.min(self.setup.stall_seconds / 2.0)
+    }
+
+    /// Whether some node has gone so lately that it may return with its files. On the user's Ray, none does.
+    pub fn expects_a_return(&self) -> bool {
+        let patience = self.patience_seconds();
+        !self.setup.is_external
+            && self.idle_seconds < patience
+            && self.nodes.ids().any(|node| self.nodes.may_return(node, patience))
+    }
+
     /// Whether the node's work must go elsewhere, even if that breaks the limit on replication.
     pub fn is_past_waiting_for(&self, node: NodeId) -> bool {
-        let patience = ABSENCE_PATIENCE_SECONDS.min(self.setup.stall_seconds / 2.0);
+        let patience = self.patience_seconds();
         !self.nodes.is_readable(node)
             || self.nodes.stays_absent(node, patience)
             // Each coordinator times an absence from zero, but not the job's standstill, which would fail it.

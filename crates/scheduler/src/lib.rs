@@ -21,7 +21,8 @@
 //! |---|---|
 //! | `budget` | Where replication will end, and what optional copies may add. |
 //! | `regions`, `stealing`, `scouts`, `replicas` | Each region's owner and helpers, what they run, and the copies of state that they need. |
-//! | `placement`, `chains`, `assignment` | Which node runs which task next, in which call, and what it is told. |
+//! | `placement`, `spread`, `chains`, `assignment` | Which node runs which task next, in which call, and what it is told. |
+//! | `links` | Which end of a broken link gives way. |
 //! | `cores` | Which nodes borrow the cores of their host's idle nodes. |
 //! | `notice` | What a node that is about to leave hands over, and when it may go. |
 //! | `redundancy`, `durability`, `garbage` | Where copies go; those that are lacking, and the commit; and which files are deleted. |
@@ -41,6 +42,7 @@ mod garbage;
 mod history;
 mod job;
 mod lineage;
+mod links;
 mod messages;
 pub mod metrics;
 mod needs;
@@ -55,6 +57,7 @@ mod regions;
 mod replicas;
 mod schedule;
 mod scouts;
+mod spread;
 mod stealing;
 mod stragglers;
 mod times;

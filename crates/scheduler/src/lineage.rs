@@ -165,9 +165,10 @@ impl Lineage {
         self.touched.extend((0..self.files[kind as usize].len() as u32).map(|index| FileId { kind, index }));
     }
 
-    /// Brings [`Self::availability`] up to date.
-    pub fn review(&mut self, hosts: ReadableHosts, redundancy: Redundancy) {
-        if self.availability.note_nodes(hosts) {
+    /// Brings [`Self::availability`] up to date. Returns whether the readable nodes have changed.
+    pub fn review(&mut self, hosts: ReadableHosts, redundancy: Redundancy) -> bool {
+        let have_changed = self.availability.note_nodes(hosts);
+        if have_changed {
             Arc::clone(&self.graph).kinds().for_each(|kind| self.touch_all(kind));
         }
         let mut availability = std::mem::take(&mut self.availability);
@@ -175,6 +176,7 @@ impl Lineage {
             self.file(id).into_iter().for_each(|file| availability.note_file(id, file, redundancy));
         }
         self.availability = availability;
+        have_changed
     }
 
     /// # Panics

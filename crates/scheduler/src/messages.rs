@@ -131,6 +131,9 @@ pub enum Event {
         attempt: AttemptId,
         /// The error, in words for the user.
         reason: String,
+        /// What it left to say that its inputs are still on its node. See [`crate::protocol::interim_receipt_path`].
+        #[serde(default)]
+        interim: Option<Box<Receipt>>,
     },
     /// The answer to [`Action::Copy`] or [`Action::Confirm`], with the paths that were not there intact.
     OperationDone {
@@ -159,6 +162,13 @@ pub enum Event {
         /// The attempts that go on, and will report like any other.
         #[serde(default)]
         running: Vec<Unfinished>,
+    },
+    /// What a node holds that has restarted, or was first seen after the first step. One follows each such [`Event::Up`].
+    Found {
+        /// The node that was asked.
+        node: String,
+        /// Its files of this job, as (path, checksum). Empty if it did not answer.
+        files: Vec<(String, String)>,
     },
     /// The answer to [`Action::Record`].
     Recorded(Pace),

@@ -103,6 +103,16 @@ impl Needs {
         needs.map(|need| usize::from(std::mem::take(&mut need.is_ready))).sum::<usize>() > 0
     }
 
+    /// Makes every task wait that has run before.
+    pub fn hold_back_redos(&mut self) {
+        self.needs.iter_mut().for_each(|need| need.is_ready &= !need.is_redo);
+    }
+
+    /// Whether any task must run again.
+    pub fn has_redos(&self) -> bool {
+        self.needs.iter().any(|need| need.is_redo)
+    }
+
     /// Makes one task wait, if it must run.
     pub fn hold_back_task(&mut self, task: TaskId) {
         if let Ok(at) = self.needs.binary_search_by_key(&task, |need| need.task) {

@@ -57,7 +57,9 @@ pub struct Node {
     pub departure: Departure,
     /// It could not store a file. What it has already can still be read.
     pub unhealthy: Penalty,
-    /// Other nodes of its host could not. That is a guess, and is dropped if the job cannot do without the host.
+    /// No task has succeeded there since.
+    may_be_full: bool,
+    /// Other nodes of its host could not store a file. That is a guess, and is dropped if the job cannot do without the host.
     suspected: Penalty,
     /// Its worker died.
     pub crashed: Penalty,
@@ -65,12 +67,22 @@ pub struct Node {
     pub slow: Penalty,
     /// Its time in `index`, `shrink` and `merge`. Like that of `finish`, it follows the node's speed and its number of points.
     pub owning_seconds: f64,
+    /// Whether a task there was waiting for another node when its meters were last read.
+    pub waits_for_peer: bool,
     /// The free space on its disk, as its latest receipt told it.
     pub disk_free_bytes: Option<u64>,
     /// Several hosts cannot reach it, though the coordinator can.
     excluded: Penalty,
     /// It cannot reach a node that others can.
-    is_cut_off: bool,
+    pub is_cut_off: bool,
+    /// It stayed so until its work had to leave it. If the link is broken both ways, this is the end to do without.
+    pub has_given_way: bool,
+    /// It has been at the guilty end of a broken link. Nothing tries the links of an idle node, so that is not forgotten.
+    is_half_connected: bool,
+    /// Since when its scratch files have been out of reach, or unknown after a restart.
+    away_since: Option<f64>,
+    /// It has restarted or come late, and [`crate::Event::Found`] has yet to say what it holds.
+    pub is_unlisted: bool,
     /// The host that last had to do without it, and when.
     last_fallback: Option<(u32, f64)>,
     /// Since when it has been unable to work, if it is.
@@ -157,8 +169,11 @@ impl Nodes {
             self.residents.iter_mut().for_each(|nodes| nodes.retain(|node| *node != id));
             self.residents[host as usize].push(id);
         }
-        let node = &mut self[id];
+        let (now, node) = (self.now, &mut self[id]);
         let has_restarted = !node.address.is_empty() && node.incarnation != member.incarnation;
+        node.is_unlisted |= has_restarted || node.address.is_empty() && node.away_since.is_some();
+        // The time for which it was down does not count against the start of its worker.
+        node.absent_since = node.absent_since.map(|since| if node.is_up { since } else { now });
         (node.host, node.address, node.incarnation) = (host, member.address, member.incarnation);
         (node.is_up, node.works, node.stores) = (true, member.works, member.stores);
         if has_restarted || member.notice.is_none() {
@@ -188,12 +203,19 @@ impl Nodes {
         }
     }
 
+    /// Whether `reader` has failed to reach `holder` again after it was given time.
+    pub fn keeps_failing(&self, reader: NodeId, holder: NodeId) -> bool {
+        self.is_readable(holder)
+            && self.fetch_failures.get(&(reader, holder)).is_some_and(|link| link.strikes > 1)
+    }
+
     /// Notes that a node could not store a file.
     pub fn note_storage_failure(&mut self, id: NodeId) {
         let last = self.last_unhealthy.insert(self[id].host, id);
         for node in self.suspects(id, last) {
             self.all[node as usize].suspected.strike(self.now, UNHEALTHY_SPELL_SECONDS);
         }
+        self[id].may_be_full = true;
         self.all[id as usize].unhealthy.strike(self.now, UNHEALTHY_SPELL_SECONDS);
     }
 
@@ -207,7 +229,7 @@ impl Nodes {
 
     /// Notes that a task has succeeded on the node.
     pub fn note_success(&mut self, id: NodeId) {
-        self[id].absences = 0;
+        (self[id].absences, self[id].waits_for_peer, self[id].may_be_full) = (0, false, false);
     }
 
     /// Notes that a reader had to do without `holder`. Returns whether another host did too, lately.
@@ -223,8 +245,8 @@ impl Nodes {
         self.now = now;
     }
 
-    /// Decides which end of each broken link to do without: a holder that several hosts accuse, unless
-    /// they accuse even more hosts themselves; otherwise the reader. Returns the newly excluded.
+    /// Decides which end of each broken link to do without: a holder that several hosts accuse, not counting
+    /// those that accuse even more hosts themselves; otherwise the reader. Returns the newly excluded.
     pub fn judge(&mut self) -> Vec<NodeId> {
         let current =
             self.fetch_failures.iter().filter(|(_, penalty)| penalty.holds(self.now - EVIDENCE_SECONDS));
@@ -239,12 +261,15 @@ impl Nodes {
         let unreadable = self.ids().filter(|id| self[*id].is_up && !self.is_readable(*id));
         let mut excluded_hosts: BTreeSet<_> = unreadable.map(|id| self[id].host).collect();
         let mut excluded = Vec::new();
-        for (holder, readers) in accusers {
-            let hosts = readers.iter().map(|reader| self[*reader].host).collect::<BTreeSet<_>>().len();
+        for (holder, mut readers) in accusers {
+            let hosts_of =
+                |readers: &[NodeId]| BTreeSet::from_iter(readers.iter().map(|id| self[*id].host)).len();
+            let hosts = hosts_of(&readers);
+            readers.retain(|reader| accused_hosts[reader].len() <= hosts);
             // It was let back on trial. Waiting for a second host each time would use up the readers' attempts.
-            let is_on_trial = self[holder].excluded.held_since(self.now - AFTER_EXCLUSION_SECONDS);
-            let is_guilty = (hosts >= 2 || is_on_trial)
-                && readers.iter().any(|reader| accused_hosts[reader].len() <= hosts);
+            let is_on_trial = self[holder].excluded.held_since(self.now - AFTER_EXCLUSION_SECONDS)
+                || self[holder].has_given_way;
+            let is_guilty = hosts_of(&readers) >= if is_on_trial { 1 } else { 2 };
             let host = self[holder].host;
             if is_guilty
                 && (excluded_hosts.contains(&host)
@@ -252,9 +277,15 @@ impl Nodes {
             {
                 excluded_hosts.insert(host);
                 excluded.extend(self.exclude(holder));
+                readers.into_iter().for_each(|reader| self[reader].absences = 0);
             }
         }
-        self.all.iter_mut().for_each(|node| node.is_cut_off = false);
+        for node in &mut self.all {
+            (node.is_cut_off, node.is_half_connected) = (false, node.excluded.strikes > 0);
+        }
+        for &(reader, holder) in self.fetch_failures.keys() {
+            self.all[reader as usize].is_half_connected |= self.all[holder as usize].excluded.strikes == 0;
+        }
         for (reader, holder) in links {
             self[reader].is_cut_off |=
                 self.is_readable(holder) && self.fetch_failures[&(reader, holder)].holds(self.now);
@@ -264,7 +295,9 @@ impl Nodes {
         }
         for id in self.ids() {
             let is_absent = !self.can_work(id) && !self.is_handing_over(id);
+            let is_away = !self.is_readable(id) || self[id].is_unlisted;
             let (now, node) = (self.now, &mut self.all[id as usize]);
+            node.away_since = node.away_since.or(Some(now)).filter(|_| is_away);
             node.absences += u32::from(is_absent && node.absent_since.is_none());
             node.absent_since = node.absent_since.or(Some(now)).filter(|_| is_absent);
         }
@@ -283,6 +316,24 @@ impl Nodes {
             self.all[*node as usize].slow.strike(self.now, AFTER_EXCLUSION_SECONDS);
         }
         nodes
+    }
+
+    /// Keeps the nodes that are excluded now so for at least this long.
+    pub fn prolong_exclusions(&mut self, seconds: f64) {
+        let excluded =
+            self.all.iter_mut().map(|node| &mut node.excluded).filter(|spell| spell.holds(self.now));
+        excluded.for_each(|spell| spell.until = spell.until.max(self.now + seconds));
+    }
+
+    /// Whether its files have been out of reach for less than this long, and may be about to return. Those of a node that
+    /// has left, or has already failed a trial, will not.
+    pub fn may_return(&self, id: NodeId, seconds: f64) -> bool {
+        let node = &self[id];
+        let has_failed_trial =
+            node.excluded.holds(self.now) && (node.excluded.strikes > 1 || node.has_given_way);
+        node.away_since.is_some_and(|since| self.now - since < seconds)
+            && !self.is_leaving(id)
+            && !has_failed_trial
     }
 
     /// Whether it has been unable to work for this long, or again and again.
@@ -340,6 +391,12 @@ impl Nodes {
         self[id].slow.held_since(self.now - PROBATION_SECONDS)
     }
 
+    /// Whether its disk or its links may still be broken. It is idle for that very reason, but a lost region that went to
+    /// it might only fetch its points in vain.
+    pub fn is_unproven(&self, id: NodeId) -> bool {
+        self[id].is_half_connected || self[id].may_be_full
+    }
+
     /// If more nodes than this seem slow, the cause is something that they share, and avoiding them would not help.
     pub fn slow_count_max(&self) -> usize {
         1 + self.all.len() / NODES_PER_SLOW_NODE
@@ -374,6 +431,13 @@ impl Nodes {
     /// The most nodes that one host has.
     pub fn largest_host(&self) -> usize {
         self.residents.iter().map(Vec::len).max().unwrap_or(0)
+    }
+
+    /// The most nodes that one rack has, if there are several racks.
+    pub fn largest_rack(&self) -> usize {
+        let mut sizes = vec![0; self.racks.len()];
+        self.all.iter().filter_map(|node| node.rack).for_each(|rack| sizes[rack as usize] += 1);
+        sizes.into_iter().max().filter(|_| self.racks.len() > 1).unwrap_or(0)
     }
 
     /// Where the node stands.

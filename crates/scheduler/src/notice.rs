@@ -45,22 +45,26 @@ pub struct Notices {
     heirs: BTreeMap<u32, NodeId>,
     /// For each node, the running tasks that may know no other source for a file than this node.
     readers: BTreeMap<NodeId, BTreeSet<TaskId>>,
-    /// The hosts that had files of the job when they began to leave.
-    hosts: BTreeSet<u32>,
+    /// Whether any node had files of the job when it began to leave.
+    has_moved_work: bool,
 }
 
 impl Notices {
     /// Decides which of the nodes that have given notice begin to leave. The budget must be fresh.
     ///
-    /// A region's state is several times the bytes that it was made from. So, as after a loss, the limit on replication
-    /// comes first for one host, and time after that. A node without a deadline can always wait for room.
+    /// A region's state is several times the bytes that it was made from. So it is made again if only that keeps the job
+    /// under its limit on replication. A node without a deadline can always wait for room.
     pub fn accept(&mut self, job: &mut Job, regions: &mut Regions, budget: &mut Budget) {
         let has_heir =
             job.nodes.ids().any(|node| job.nodes.can_work(node) && job.nodes[node].notice.is_none());
-        for node in job.nodes.ids().filter(|_| has_heir) {
-            let is_new = job.nodes[node].departure == Departure::Staying && job.nodes[node].is_up;
-            let Some(notice) = job.nodes[node].notice.filter(|_| is_new) else { continue };
-            let (host, own) = (job.nodes[node].host, tasks_ending_in_time(job, node, 0.0));
+        let is_new = |node: &NodeId| has_heir && !job.nodes.is_leaving(*node) && job.nodes[*node].is_up;
+        let new = Vec::from_iter(
+            job.nodes.ids().filter(is_new).filter_map(|node| Some((node, job.nodes[node].notice?))),
+        );
+        let mut undecided = new.iter().filter(|(_, notice)| notice.leaves_at.is_some()).count();
+        for (node, notice) in new {
+            undecided -= usize::from(notice.leaves_at.is_some());
+            let own = tasks_ending_in_time(job, node, 0.0);
             let files =
                 held_files(job, node).filter(|id| is_needed(job, *id, &own) && is_last(job, *id, node));
             let running = job.attempts.wanted().filter(|attempt| attempt.node == node);
@@ -68,15 +72,15 @@ impl Notices {
             let bytes = scratch_bytes(job, files) + running.map(|each| unwritten(&each.need)).sum::<f64>();
             let rebuild_bytes = budget.region_bytes(job) * f64::from(job.graph.regions())
                 / f64::from(job.setup.spec.workers.max(1));
-            let has_room = bytes <= budget.room_for_fault().max(0.0);
+            // The others that must go need at least the room to make their files again.
+            let promised = undecided as f64 * rebuild_bytes.min(bytes);
+            let has_room = bytes <= (budget.room_for_fault() - promised).max(0.0);
             // The margin is for copies that can be done without. Work is thrown away only by the projection itself.
-            let only_rebuild_fits = (rebuild_bytes..bytes).contains(&budget.slack())
-                && self.hosts.iter().all(|other| *other == host)
-                && !budget.is_rebuild_negligible(job);
+            let only_rebuild_fits = (rebuild_bytes..bytes).contains(&(budget.slack() - promised));
             if !has_room && notice.leaves_at.is_none() {
                 continue;
             }
-            self.hosts.extend((bytes > 0.0).then_some(host));
+            self.has_moved_work |= bytes > 0.0;
             if has_room || !only_rebuild_fits {
                 budget.spend(bytes);
                 job.nodes[node].departure = Departure::HandingOver;
@@ -85,8 +89,8 @@ impl Notices {
                 job.nodes[node].departure = Departure::WrittenOff;
             }
         }
-        if !self.hosts.is_empty() {
-            regions.note_leavers(job, &self.hosts);
+        if self.has_moved_work {
+            regions.note_leavers(job);
         }
     }
 
@@ -195,9 +199,11 @@ fn taker(job: &Job, regions: &Regions, file: FileId, under_way: &[FileCopy]) -> 
     owner.filter(|owner| job.nodes.can_store(*owner)).or_else(anyone)
 }
 
-/// Whether the node is slow, or may be the next to go: the nodes of one host give notice a moment apart.
+/// Whether the node is slow or unproven, or may be the next to go: the nodes of one host give notice a moment apart.
 fn is_doubtful(job: &Job, node: NodeId) -> bool {
-    !job.is_fit(node) || job.nodes.host_mates(node).iter().any(|mate| job.nodes[*mate].notice.is_some())
+    !job.is_fit(node)
+        || job.nodes.is_unproven(node)
+        || job.nodes.host_mates(node).iter().any(|mate| job.nodes[*mate].notice.is_some())
 }
 
 fn seconds_of_notice(job: &Job, node: NodeId) -> f64 {

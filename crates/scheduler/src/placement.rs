@@ -21,6 +21,7 @@ use crate::policy::{
 use crate::protocol::NodeId;
 use crate::regions::{Regions, Team, needs_of, parts_of, state_inputs};
 use crate::scouts::{has_scouts, lightening};
+use crate::spread::Spread;
 
 /// A decision to begin an attempt.
 pub struct Start {
@@ -142,25 +143,6 @@ struct Slots {
     latest: Option<Need>,
     /// It has a task that is not nearly done.
     is_engaged: bool,
-}
-
-/// How many regions each host has. The plan keeps room for losing a host's even share of them, so of two nodes that
-/// are otherwise as good, a region goes to the one whose host has fewer for its size.
-#[derive(Default)]
-struct RegionsByHost(Vec<u32>);
-
-impl RegionsByHost {
-    fn add(&mut self, job: &Job, node: NodeId) {
-        let host = job.nodes[node].host as usize;
-        self.0.resize(self.0.len().max(host + 1), 0);
-        self.0[host] += 1;
-    }
-
-    /// The regions of this node's host, over its nodes.
-    fn per_node(&self, job: &Job, node: NodeId) -> f64 {
-        let regions = self.0.get(job.nodes[node].host as usize).copied().unwrap_or(0);
-        f64::from(regions) / job.nodes.host_mates(node).len().max(1) as f64
-    }
 }
 
 /// One step's placing.
@@ -392,12 +374,12 @@ impl Step<'_> {
             if moving.is_empty() {
                 continue;
             }
-            let (owed, mut hosted) = (self.later_work_by_node(), self.regions_by_host());
+            let (owed, mut hosted) = (self.later_work_by_node(), self.spread());
             open.sort_by_cached_key(|&node| (owed[node as usize].to_bits(), job.attempts.started_on(node)));
             for need in moving {
                 let mut able = open.iter().enumerate().filter(|(_, node)| !job.shuns(need.task, **node));
                 let rank = |&(_, &node): &(usize, &NodeId)| {
-                    (owed[node as usize].to_bits(), hosted.per_node(job, node).to_bits())
+                    (job.nodes.is_unproven(node), owed[node as usize].to_bits(), hosted.crowding(job, node))
                 };
                 if let Some((at, &node)) =
                     if need.region.is_some() { able.min_by_key(rank) } else { able.next() }
@@ -453,15 +435,14 @@ impl Step<'_> {
     }
 
     /// A region that may move, as by a speculative attempt, counts on both its hosts.
-    fn regions_by_host(&self) -> RegionsByHost {
+    fn spread(&self) -> Spread {
         let running = self.job.attempts.running().map(|each| (each.need.region, each.node));
         let starting = self.starts.iter().map(|start| (start.need.region, start.node));
         let placed = running.chain(starting).filter_map(|(region, node)| Some((region?, node)));
-        let mut hosted = RegionsByHost::default();
-        for (_, node) in BTreeSet::from_iter(self.owners().chain(placed)) {
-            hosted.add(self.job, node);
-        }
-        hosted
+        Spread::of(
+            self.job,
+            BTreeSet::from_iter(self.owners().chain(placed)).into_iter().map(|(_, node)| node),
+        )
     }
 
     /// Starts another attempt at a late task, if a node has nothing better to do.
@@ -484,9 +465,9 @@ impl Step<'_> {
         };
         let able = idle.filter_map(|node| Some((node, task_for(node)?)));
         let may_take_region = need.region.is_some() && !self.has_team(need);
-        let hosted = if may_take_region { self.regions_by_host() } else { RegionsByHost::default() };
+        let hosted = if may_take_region { self.spread() } else { Spread::default() };
         let rank = |(node, _): &(NodeId, Need)| {
-            let crowding = hosted.per_node(job, *node).to_bits();
+            let crowding = hosted.crowding(job, *node);
             (job.shuns(need.task, *node), !holders.contains(node), crowding, job.attempts.started_on(*node))
         };
         let Some((node, task)) = able.min_by_key(rank) else { return };
@@ -494,7 +475,8 @@ impl Step<'_> {
         let state_bytes =
             if leaves_state && !holders.contains(&node) { leaving_bytes(job, need) } else { 0.0 };
         let bytes = second_attempt_bytes(job, need);
-        let is_fault = late().all(|attempt| !job.is_fit(attempt.node));
+        let is_fault =
+            late().all(|attempt| !job.is_fit(attempt.node) && !job.nodes[attempt.node].waits_for_peer);
         // Otherwise the state is about to be rebuilt, which moves fewer bytes.
         let is_forced = late().all(|attempt| job.is_past_waiting_for(attempt.node))
             && (job.is_divided() || state_bytes <= self.budget.room(false).max(0.0));

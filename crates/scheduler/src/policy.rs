@@ -108,17 +108,19 @@ pub const COPIED_SHARE_MAX: f64 = 0.05;
 pub const RESERVE_REPLICATION: f64 = 0.1;
 /// The share of its hosts whose loss a job should have room for. Chosen: 8 of 400 machines were lost in one real job.
 pub const LOST_HOSTS_SHARE: f64 = 0.02;
+/// Lost hosts may have had up to twice their share of the bytes, but no more than this beyond it. As in the planner.
+pub const UNEVEN_LOSS_SHARE_MAX: f64 = 0.05;
 /// Rebuilding a region on a dozen scouts costs this many times its input. Simulated; see `journal/designs/scouts.md`.
 pub const REBUILD_COPIES: f64 = 6.0;
-/// Helpers may use the room for the second and later of those losses, at this many times the usual price. Simulated likewise.
+/// Helpers may use the room for the scouts of those losses, at this many times the usual price. Simulated likewise.
 pub const RESERVE_PREMIUM: f64 = 5.0;
 /// What a job may still spend, once it must end above its limit, on doing without slow or stuck nodes; and on saving
 /// time, if it would end there with no fault too. Simulated: it pays for all the help that one very late region can use.
 pub const OVERRUN_REPLICATION_MAX: f64 = 0.35;
 /// A job that exchanges fewer bytes than this is mostly headers, and is not warned of its limit. As in the planner.
 pub const WARNED_BYTES_MIN: f64 = 1e6;
-/// Where the limit has no room to move a node's work, that waits this long for a worker that is gone or hung.
-/// Chosen, to outlast the start of a worker on a busy host.
+/// Where the limit has no room to move a node's work, or to do it again, that waits this long for a node or worker that
+/// is gone or hung. Chosen, to outlast the start of a worker on a busy host.
 pub const ABSENCE_PATIENCE_SECONDS: f64 = 20.0;
 /// Nor does it wait for a node that has been unable to work this often, with no success in between. Chosen.
 pub const ABSENCES_MAX: u32 = 3;
@@ -266,6 +268,8 @@ pub const DOUBLINGS_MAX: i32 = 8;
 /// How long a fetch failure counts against the holder after its reader is trusted again. Simulated; see
 /// `journal/designs/scheduling.md`.
 pub const EVIDENCE_SECONDS: f64 = 7.0;
+/// The largest file that is copied only to try a link, as a share of the input. Chosen, as the forecast's least margin.
+pub const PROBE_SHARE_MAX: f64 = 0.01;
 /// A node is slow if two hosts have to do without it within this long. Chosen.
 pub const FALLBACK_SECONDS: f64 = 5.0;
 /// At most one host in this many, and one more, is excluded: beyond that the network is overloaded. Chosen.

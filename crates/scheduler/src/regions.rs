@@ -9,11 +9,10 @@
 //!   get copies of what they read, and the owner gets what they write.
 
 use std::cmp::Reverse;
-use std::collections::BTreeSet;
 
 use kestrel_task::{Class, FileId, Input, Pace, Stage, TaskId, Width};
 
-use crate::budget::Budget;
+use crate::budget::{Budget, second_attempt_bytes};
 use crate::cores::Loads;
 use crate::durability::FileCopy;
 use crate::job::Job;
@@ -22,6 +21,7 @@ use crate::policy::{PACE_SHARE, RELIEF_SECONDS_MIN, RELIEF_SHARE_MIN};
 use crate::protocol::NodeId;
 use crate::replicas::Replicas;
 use crate::scouts::{has_light_copy, has_scouts, helping_task, unsifted_bytes};
+use crate::spread::Spread;
 
 /// The nodes that work on one region.
 #[derive(Clone, Default)]
@@ -30,10 +30,11 @@ pub struct Team {
     pub helpers: Vec<NodeId>,
     /// A fault has set it back, so it may use the replication that is reserved for faults.
     pub is_recovering: bool,
-    /// Its index has been lost, and whether it still is.
-    was_lost: bool,
-    is_lost: bool,
-    /// It is rebuilt on as many scouts as save time, whatever the limit on replication. See [`Regions::review_helpers`].
+    /// Its index has been lost.
+    pub was_lost: bool,
+    /// Former owners whose state could not be read, or was not yet written, when it left them. No room is kept to copy that.
+    lost_owners: Vec<NodeId>,
+    /// It is rebuilt on as many scouts as save time, since the job must pass its limit on replication in any case.
     pub is_time_first: bool,
     /// Some node other than its owner may have written its state.
     is_scattered: bool,
@@ -114,8 +115,6 @@ pub fn state_written<'a>(job: &Job, parts: impl Iterator<Item = &'a Need>) -> f6
 #[derive(Default)]
 pub struct Regions {
     pub teams: Vec<Team>,
-    /// The hosts that have lost a region's index.
-    lost_hosts: BTreeSet<u32>,
 }
 
 impl Regions {
@@ -131,16 +130,20 @@ impl Regions {
         (team.owner, team.is_scattered) = (Some(node), true);
     }
 
+    /// Takes note that `node` has ended an undivided task of the region, which may have another owner by now.
+    pub fn note_state(&mut self, region: u32, node: NodeId) {
+        let team = &mut self.teams[region as usize];
+        team.lost_owners.extend((team.owner != Some(node)).then_some(node));
+    }
+
     /// Gives a region to `heir`, since its owner is leaving.
     pub fn bequeath(&mut self, region: u32, heir: NodeId) {
         self.note_owner(region, heir);
         self.teams[region as usize].helpers.retain(|helper| *helper != heir);
     }
 
-    /// Counts these hosts, which have left, as lost. The regions of each node that now has more than its share get helpers
-    /// as lost ones do.
-    pub fn note_leavers(&mut self, job: &Job, hosts: &BTreeSet<u32>) {
-        self.lost_hosts.extend(hosts);
+    /// Takes note that hosts have left. The regions of each node that now has more than its share get helpers as lost ones do.
+    pub fn note_leavers(&mut self, job: &Job) {
         let (share, owned) = (job.graph.regions().div_ceil(job.setup.spec.workers.max(1)), self.owned(job));
         let is_crowded = |team: &&mut Team| team.owner.is_some_and(|owner| owned[owner as usize] > share);
         for team in self.teams.iter_mut().filter(is_crowded) {
@@ -241,11 +244,10 @@ impl Regions {
     /// Lets go the helpers that are unfit or have nothing left to do, and all of them if the limit on replication no
     /// longer has room for them. Then charges `budget` with the copies that the teams still need.
     ///
-    /// The limit is kept through the loss of one host, even if its regions must be rebuilt alone. After a second, time
-    /// comes first for every lost region, as it does where scouts add next to nothing.
+    /// The limit is kept even if lost regions must then be rebuilt alone. Time comes first only once it cannot be kept.
     pub fn review_helpers(&mut self, replicas: &Replicas, budget: &mut Budget) {
         let job = replicas.job;
-        let time_wins = has_scouts(job) && (self.lost_hosts.len() > 1 || budget.is_rebuild_negligible(job));
+        let time_wins = has_scouts(job) && budget.is_hopeless();
         for (region, team) in (0..).zip(&mut self.teams) {
             team.is_time_first = team.was_lost && time_wins;
             team.helpers.retain(|node| replicas.is_sound(*node) && parts_of(job, region).next().is_some());
@@ -261,16 +263,30 @@ impl Regions {
         self.teams.iter_mut().filter(|team| !team.is_time_first).for_each(|team| team.helpers.clear());
     }
 
-    /// Takes note of the regions whose index has just been lost, before they get new owners.
-    fn note_losses(&mut self, job: &Job) {
-        let mut are_lost = vec![false; self.teams.len()];
-        let redos = job.needs.among(Stage::Index, 0..u32::MAX).iter().filter(|need| need.is_redo);
-        redos.filter_map(|need| need.region).for_each(|region| are_lost[region as usize] = true);
-        for (team, is_lost) in self.teams.iter_mut().zip(are_lost) {
-            let loser = team.owner.filter(|_| is_lost && !team.is_lost);
-            self.lost_hosts.extend(loser.map(|owner| job.nodes[owner].host));
-            (team.is_lost, team.was_lost) = (is_lost, team.was_lost || is_lost);
+    /// Sees to the regions whose lost owners are back with state that the limit has no room to copy. Each returns to that
+    /// node if it can. Otherwise its rebuilding goes on, and this returns the state that must then be given up.
+    pub fn take_back_owners(&mut self, replicas: &Replicas, budget: &mut Budget) -> Vec<(FileId, NodeId)> {
+        let (job, mut abandoned) = (replicas.job, Vec::new());
+        let is_back = |node: &mut NodeId| job.nodes.is_readable(*node) && !job.nodes[*node].is_unlisted;
+        for (region, team) in (0..).zip(&mut self.teams) {
+            for former in Vec::from_iter(team.lost_owners.extract_if(.., is_back)) {
+                let Some(owner) = team.owner.filter(|owner| job.nodes.is_readable(*owner)) else { continue };
+                let mut files = state_inputs(job, needs_of(job, region));
+                files.retain(|id| job.readable_holders(*id).next().is_some());
+                let [to_stay, to_return] = [owner, former].map(|node| replicas.lacking_bytes(&files, node));
+                if owner == former || to_stay <= budget.room(true).max(0.0) {
+                    budget.spend(to_stay);
+                    continue;
+                }
+                if to_return < to_stay && job.nodes.can_store(former) && !job.nodes.is_unproven(former) {
+                    team.helpers.retain(|helper| *helper != former);
+                    team.owner = Some(former);
+                } else {
+                    abandoned.extend(state_of(job, region).map(|id| (id, former)));
+                }
+            }
         }
+        abandoned
     }
 
     /// Finds an owner for each region that has none, or a better one. The largest go first, each to the node
@@ -285,7 +301,6 @@ impl Regions {
         is_budget_fresh: bool,
     ) -> Vec<(FileId, NodeId)> {
         let (job, mut abandoned) = (replicas.job, Vec::new());
-        self.note_losses(job);
         let mut is_urgent = vec![false; self.teams.len()];
         for need in job.needs.all().iter().filter(|need| need.is_ready || need.is_redo) {
             let Some(region) = need.region else { continue };
@@ -293,9 +308,11 @@ impl Regions {
             is_urgent[region as usize] = true;
             team.is_recovering |= need.is_redo;
             team.is_scattered |= need.is_redo;
+            team.was_lost |= need.is_redo && need.task.stage == Stage::Index;
         }
         let is_open = |(region, team): &(u32, &Team)| match team.owner {
             Some(owner) if job.nodes.is_handing_over(owner) => false,
+            Some(owner) if !job.nodes.is_readable(owner) && budget.awaits_return() => false,
             Some(owner) if replicas.can_keep(owner, *region) => {
                 team.is_scattered && is_misplaced(replicas, *region, team)
             }
@@ -316,6 +333,7 @@ impl Regions {
         for (team, seconds) in self.teams.iter().zip(&work) {
             team.owner.into_iter().for_each(|owner| loads.add(owner, *seconds));
         }
+        let mut spread = Spread::of(job, self.teams.iter().filter_map(|team| team.owner));
         open.sort_by_key(|region| Reverse(work[*region as usize].to_bits()));
         for region in open {
             let (seconds, old) = (work[region as usize], self.teams[region as usize].owner);
@@ -331,19 +349,27 @@ impl Regions {
                     (4.0 * (total - replicas.lacking_bytes(&files, *node)) / total.max(1.0)) as u32;
                 let is_shunned = old != Some(*node) && failed.iter().any(|task| job.shuns(*task, *node));
                 let end = loads.end_with(*node, seconds).to_bits();
-                (is_shunned, Reverse(quarters_held), job.nodes.was_slow(*node), end)
+                let is_unproven = old.is_some_and(|old| old != *node) && job.nodes.is_unproven(*node);
+                let doubts = (is_unproven, job.nodes.was_slow(*node));
+                (is_shunned, Reverse(quarters_held), doubts, end, spread.in_rack(job, *node))
             };
             let Some(new) = job.nodes.ids().filter(|node| replicas.is_sound(*node)).min_by_key(rank) else {
                 break;
             };
             files.retain(|id| job.readable_holders(*id).next().is_some());
             let kept = tasks().filter_map(|task| job.kept_for(task)).filter(|(node, _)| *node != new);
-            let bytes = replicas.lacking_bytes(&files, new) + kept.map(|(_, bytes)| bytes).sum::<f64>();
+            let begun = job
+                .attempts
+                .wanted()
+                .filter(|each| (each.need.region, Some(each.node)) == (Some(region), old));
+            let fetched_again =
+                kept.map(|(_, bytes)| bytes).chain(begun.map(|each| second_attempt_bytes(job, &each.need)));
+            let bytes = replicas.lacking_bytes(&files, new) + fetched_again.sum::<f64>();
             let mut step = Move { bytes, setup_seconds: job.times.copy_seconds(bytes), is_rebuild: false };
             if let Some(old) = old.filter(|old| !replicas.can_keep(*old, region) && bytes > budget.room(true))
             {
                 files.retain(|id| job.readable_holders(*id).eq([old]));
-                let bytes = bytes - replicas.lacking_bytes(&files, new) + budget.region_bytes(job);
+                let bytes = bytes - replicas.lacking_bytes(&files, new) + rebuild_bytes(job, region);
                 if bytes < step.bytes {
                     step = Move { bytes, setup_seconds: seconds_done(job, region), is_rebuild: true };
                 }
@@ -355,9 +381,12 @@ impl Regions {
                 }
                 old.into_iter().for_each(|old| loads.add(old, -seconds));
                 loads.add(new, seconds);
+                spread.add(job, new);
                 let team = &mut self.teams[region as usize];
                 team.helpers.retain(|helper| *helper != new);
                 team.is_scattered |= old.is_some() || total > 0.0;
+                team.lost_owners
+                    .extend(old.filter(|old| !job.nodes.is_readable(*old) || job.nodes[*old].is_unlisted));
                 team.owner = Some(new);
                 // The new owner's other regions are set back too.
                 let delayed = self.teams.iter_mut().filter(|team| old.is_some() && team.owner == Some(new));
@@ -389,6 +418,16 @@ fn state_of(job: &Job, region: u32) -> impl Iterator<Item = FileId> {
         job.graph.spec(stage).outputs.iter().map(move |&kind| FileId { kind, index })
     };
     tasks_of(job, region).flat_map(outputs).filter(|id| id.kind.class() == Class::State)
+}
+
+/// The bytes of the exchange that one region has read or written so far, and would again if it were rebuilt.
+pub fn rebuild_bytes(job: &Job, region: u32) -> f64 {
+    let of_kind = |kind| {
+        let moved = tasks_of(job, region).filter_map(|task| job.metrics.first_bytes_of(task, kind));
+        let [written, read] = moved.fold([0, 0], |sums, each| [sums[0] + each[0], sums[1] + each[1]]);
+        written.max(read) as f64
+    };
+    job.graph.kinds().filter(|kind| kind.class() == Class::Exchange).map(of_kind).sum()
 }
 
 /// The work that has been done on one region.
@@ -433,5 +472,5 @@ fn should_move(
     let setup_seconds = step.setup_seconds * if step.is_rebuild { 1.0 } else { job.slowdown(owner) };
     let saved = seconds * job.slowdown(owner) - setup_seconds - seconds;
     (!is_merely_slow || saved > RELIEF_SECONDS_MIN + RELIEF_SHARE_MIN * job.now)
-        && step.bytes <= budget.room_for_fault()
+        && step.bytes <= budget.room_to_do_without(job, owner)
 }

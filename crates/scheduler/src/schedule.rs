@@ -1,6 +1,6 @@
 //! One step of a job: takes in what has happened, and asks each part of the scheduler what to do.
 
-use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use kestrel_task::{Class, FileId, Graph, Input, Kind, PlanSummary, Stage, TaskError, TaskId, Width};
@@ -19,8 +19,8 @@ use crate::nodes::Node;
 use crate::notice::{Departure, Notices};
 use crate::placement::{self, Placement, Start};
 use crate::policy::{
-    CRASH_SPELL_SECONDS, DIP_SHARE, FAILURES_MAX, HANGS_MAX, LOST_FILE_SPELL_SECONDS, OWN_PAUSE_SECONDS,
-    PLANNING_INTERVAL_SECONDS, SLOW_SPELL_SECONDS, WARNED_BYTES_MIN,
+    CRASH_SPELL_SECONDS, DIP_SHARE, DOUBT_SECONDS, FAILURES_MAX, HANGS_MAX, LOST_FILE_SPELL_SECONDS,
+    OWN_PAUSE_SECONDS, PLANNING_INTERVAL_SECONDS, SLOW_SPELL_SECONDS, WARNED_BYTES_MIN,
 };
 use crate::progress::{self, Progress};
 use crate::protocol::{self, AttemptId, NodeId, Receipt, Unfinished};
@@ -28,7 +28,7 @@ use crate::regions::Regions;
 use crate::replicas::Replicas;
 use crate::stragglers::Suspect;
 use crate::times::Timing;
-use crate::{assignment, chains, garbage, scouts, stealing};
+use crate::{assignment, chains, garbage, links, scouts, stealing};
 
 /// Each node's name, with its files as (path, checksum).
 type Listing = Vec<(String, Vec<(String, String)>)>;
@@ -50,6 +50,8 @@ pub struct Schedule {
     last_trouble: Option<String>,
     /// Inherited receipts that mean nothing until the plan is known again, and the files that were found with them.
     awaiting_plan: Option<(Vec<Receipt>, Listing)>,
+    /// The listings that this step has brought. They are matched with the job's files all at once.
+    found: Vec<(NodeId, Vec<(String, String)>)>,
     actions: Vec<Action>,
     is_over: bool,
 }
@@ -71,6 +73,7 @@ impl Schedule {
             has_asked_to_record: false,
             planned_at: f64::NEG_INFINITY,
             awaiting_plan: None,
+            found: Vec::new(),
             actions: Vec::new(),
             is_over: false,
         }
@@ -91,6 +94,7 @@ impl Schedule {
             self.job.idle_seconds += seconds;
         }
         events.into_iter().for_each(|event| self.take_in(event));
+        self.job.add_holders(std::mem::take(&mut self.found));
         self.is_over |= self.job.setup.plan_only && self.plan().is_some();
         if !self.is_over {
             self.decide();
@@ -173,17 +177,21 @@ impl Schedule {
 /// Deciding.
 impl Schedule {
     fn decide(&mut self) {
-        for node in self.job.nodes.judge() {
+        for node in links::judge(&mut self.job) {
             self.do_without(node, "cannot be reached by other nodes");
             self.give_up_on(node, true);
         }
         let job = &mut self.job;
-        job.review_files();
+        if job.review_files() {
+            // What a node's loss or return costs must be known before anything is done about it.
+            self.planned_at = f64::NEG_INFINITY;
+        }
         job.needs = job.lineage.needs();
         self.round = self.round.max(job.needs.round(&job.graph));
         if job.lineage.tasks_done() > job.setup.history.tasks_done {
             job.setup.barren_turns = 0;
         }
+        self.take_back_owners();
         self.cancel_useless_attempts();
         if self.is_over {
             return;
@@ -195,6 +203,7 @@ impl Schedule {
             self.update_budget();
             self.notices.accept(&mut self.job, &mut self.regions, &mut self.budget);
         }
+        self.spare_lost_work();
         let job = &mut self.job;
         job.stragglers.review(&mut job.attempts, &job.nodes, &job.times, job.now);
         self.hand_over();
@@ -234,6 +243,29 @@ impl Schedule {
         }
     }
 
+    /// Comes before any attempt is stopped, since state that has returned may be given up in favour of its rebuilding.
+    fn take_back_owners(&mut self) {
+        let job = &mut self.job;
+        let abandoned =
+            self.regions.take_back_owners(&Replicas::new(job, &self.operations), &mut self.budget);
+        if !abandoned.is_empty() {
+            abandoned.into_iter().for_each(|(id, node)| job.lineage.drop_holder(id, node));
+            job.review_files();
+            job.needs = job.lineage.needs();
+        }
+    }
+
+    /// Where the limit has no room to do lost work again, that waits for its node. Where it has room to do so only once,
+    /// no node is let back on trial meanwhile: the work would be dropped, and begun a third time if the trial failed.
+    fn spare_lost_work(&mut self) {
+        let job = &mut self.job;
+        if self.budget.awaits_return() {
+            job.needs.hold_back_redos();
+        } else if self.budget.room(true) < 0.0 && job.attempts.wanted().any(|attempt| attempt.need.is_redo) {
+            job.nodes.prolong_exclusions(DOUBT_SECONDS);
+        }
+    }
+
     /// Stops attempts whose outputs nobody needs any more, and those that hang.
     fn cancel_useless_attempts(&mut self) {
         let running = Vec::from_iter(self.job.attempts.running_mut().map(|(id, attempt)| (id, *attempt)));
@@ -263,6 +295,7 @@ impl Schedule {
 
     fn update_budget(&mut self) {
         self.budget.update(&self.job);
+        self.job.is_waiting_vain = self.budget.is_hopeless();
         if self.must_pass_limit() {
             self.job.metrics.note_limit_out_of_reach(self.job.now);
         }
@@ -420,6 +453,8 @@ impl Schedule {
             && !nodes.are_enough(nodes.ids().filter(|node| nodes.can_store(*node)))
         {
             &format!("results need {}, and too few are able to store them", self.job.setup.redundancy)
+        } else if self.budget.awaits_return() {
+            "a node is away, and the limit on replication has no room to do its work again"
         } else if self.job.needs.lost_shard.is_none() && self.job.needs.all().iter().any(|need| need.is_ready)
         {
             "a node cannot run its tasks, and the limit on replication has no room to move them"
@@ -448,7 +483,7 @@ impl Schedule {
             Event::Up(member) => {
                 let node = job.nodes.id(&member.name);
                 if job.nodes.mark_up(node, member) {
-                    // Its durable files may have survived, and will be confirmed.
+                    // Its durable files will be confirmed, and the others count once they have been found.
                     job.lineage.forget(node, |kind| !kind.is_durable());
                     self.do_without(node, "restarted");
                 }
@@ -464,10 +499,15 @@ impl Schedule {
             }
             Event::Receipt(receipt) => self.receive(&receipt),
             Event::Cpu(meters) => {
-                let suspect = job.stragglers.note_meters(job.nodes.id(&meters.node), &meters, job.now);
+                let node = job.nodes.id(&meters.node);
+                job.nodes[node].waits_for_peer = meters.is_waiting;
+                let suspect = job.stragglers.note_meters(node, &meters, job.now);
                 suspect.into_iter().for_each(|suspect| self.mark_slow(suspect));
             }
-            Event::Crashed { attempt, reason } => self.crash(attempt, &reason),
+            Event::Crashed { attempt, reason, interim } => {
+                self.crash(attempt, &reason);
+                interim.into_iter().for_each(|receipt| self.receive(&receipt));
+            }
             Event::OperationDone { operation, absent } => self.finish_operation(operation, &absent),
             Event::OperationFailed { operation, unreachable, reason } => {
                 let Some((operation, _)) = self.operations.end(operation) else { return };
@@ -490,6 +530,12 @@ impl Schedule {
                 }
             }
             Event::Inherited { receipts, files, running } => self.inherit(receipts, files, &running),
+            Event::Found { node, files } => {
+                let node = job.nodes.id(&node);
+                job.nodes[node].is_unlisted = false;
+                self.found.push((node, files));
+                self.planned_at = f64::NEG_INFINITY;
+            }
             Event::Recorded(pace) => job.pace = Some(pace),
             Event::Fault(fault) => job.metrics.add_fault(fault),
         }
@@ -506,6 +552,7 @@ impl Schedule {
         self.operations.abandon(node);
         self.durability.distrust(node, None);
         self.note_fault(node, why.to_owned());
+        self.planned_at = f64::NEG_INFINITY;
     }
 
     fn give_up_on(&mut self, node: NodeId, is_down: bool) {
@@ -653,19 +700,11 @@ impl Schedule {
                 self.regions.note_owner(region, keeper);
             }
         }
-        let written =
-            job.graph.kinds().filter(|kind| *kind != Kind::Shard).flat_map(|kind| job.lineage.files(kind));
-        let ids: HashMap<_, _> =
-            written.map(|(id, file)| ((job.path(id), file.checksum.clone()), id)).collect();
-        for (name, held) in files {
-            let node = job.nodes.id(&name);
-            for id in held.iter().filter_map(|file| ids.get(file)) {
-                let file = job.lineage.file_mut(*id).expect("it was just listed");
-                file.add_holder(node);
-                // A helper's copy leaves no receipt, and counts as replication all the same.
-                if id.kind.class() == Class::State && !receipted.contains(&(*id, &name)) {
-                    job.metrics.add_move(id.kind, file.bytes);
-                }
+        let listings = Vec::from_iter(files.into_iter().map(|(name, held)| (job.nodes.id(&name), held)));
+        for (id, node) in job.add_holders(listings) {
+            // A helper's copy leaves no receipt, and counts as replication all the same.
+            if id.kind.class() == Class::State && !receipted.contains(&(id, &job.nodes[node].name)) {
+                job.metrics.add_move(id.kind, job.expected_bytes(id) as u64);
             }
         }
         for (kind, bytes) in job.setup.history.copied_bytes.iter().filter(|_| self.awaiting_plan.is_none()) {
@@ -761,6 +800,10 @@ impl Schedule {
         }
         if let Some(region) = attempt.need.region.filter(|_| !job.is_divided()) {
             self.regions.note_owner(region, attempt.node);
+        } else if let Some(region) = attempt.need.region.filter(|_| !job.nodes.is_leaving(attempt.node))
+            && job.graph.spec(attempt.need.task.stage).is_undivided()
+        {
+            self.regions.note_state(region, attempt.node);
         }
         let mut suspects = Vec::new();
         for name in &receipt.unreachable {
@@ -801,7 +844,11 @@ impl Schedule {
                 if holders.iter().all(|holder| job.nodes.was_away_since(*holder, attempt.start)) {
                     return;
                 }
-                holders.into_iter().for_each(|holder| job.nodes.note_fetch_failure(attempt.node, holder));
+                for holder in holders {
+                    self.job.nodes.note_fetch_failure(attempt.node, holder);
+                    let probe = links::probe(&self.job, &self.operations, attempt.node, holder);
+                    probe.into_iter().for_each(|copy| self.copy(copy));
+                }
             }
             TaskError::Unreadable { .. } if !receipt.missing.is_empty() => {}
             // Nobody is named, so trust no copy, if the file can be made again.

@@ -179,7 +179,8 @@ impl Recruiter<'_> {
     /// often takes twice its estimate, so a second turn of the same scouts costs more than [`Self::plan`] can tell.
     fn plan_rebuilds(&self) -> Vec<(u32, NodeId)> {
         let Recruiter { job, regions, replicas, budget, .. } = *self;
-        let lost = Vec::from_iter((0..).zip(&regions.teams).filter(|(_, team)| team.is_time_first));
+        let are_cheap = has_scouts(job) && budget.is_rebuild_negligible(job);
+        let lost = Vec::from_iter((0..).zip(&regions.teams).filter(|(_, team)| team.was_lost && are_cheap));
         let helpers = regions.teams.iter().flat_map(|team| team.helpers.iter().copied());
         let taken = HashSet::<_>::from_iter(helpers.chain(job.attempts.wanted().map(|attempt| attempt.node)));
         let mut free = Vec::from_iter(self.idle.iter().copied().filter(|node| !taken.contains(node)));

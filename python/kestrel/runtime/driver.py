@@ -11,10 +11,12 @@ import math
 import queue
 import time
 from collections import Counter
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Collection, Iterator
 from concurrent.futures import Future, ThreadPoolExecutor, wait
 from functools import partial
 from typing import NamedTuple
+
+from ray.exceptions import ActorDiedError
 
 from kestrel import _native
 from kestrel.errors import JobFailedError
@@ -39,6 +41,7 @@ _POLLS_PER_SECOND_MAX = 100
 _STORE_CALLS_MAX = 128
 _INHERIT_SECONDS = 5.0
 _HAND_OVER_SECONDS = 2.0
+_INTERIM_SECONDS = 1.0
 #: A disk with a job's results to flush may be busy for long. The schedule copies elsewhere meanwhile.
 _OPERATION_SECONDS = 600.0
 _INTERIM_PREFIX = "interim-"
@@ -53,10 +56,11 @@ class Excluded(NamedTuple):
     files: set[str]
 
 
-def describe_hosts(nodes: Iterable[Member]) -> dict:
-    """The fields of a job's spec that say how its nodes are spread over hosts."""
-    counts = Counter(node.host for node in nodes)
-    return {"hosts": len(counts), "host_workers_max": max(counts.values(), default=0)}
+def describe_hosts(nodes: Collection[Member]) -> dict:
+    """The fields of a job's spec that say how its nodes are spread over hosts and racks."""
+    hosts, racks = Counter(node.host for node in nodes), Counter(node.rack for node in nodes if node.rack)
+    fields = {"hosts": len(hosts), "host_workers_max": max(hosts.values(), default=0)}
+    return fields | ({"rack_workers_max": max(racks.values())} if len(racks) > 1 else {})
 
 
 def memory_for_tasks(memory: int) -> int:
@@ -109,6 +113,8 @@ class Driver:
         self._events: queue.SimpleQueue[str | None] = queue.SimpleQueue()
         self._pool = ThreadPoolExecutor(_STORE_CALLS_MAX, "store call")
         self._live_nodes: dict[str, LiveNode] = {}
+        #: By name and incarnation, the nodes whose files the schedule has been told of, or that began with none.
+        self._listed: set[tuple[str, int]] | None = None
         #: The actor of each attempt in flight.
         self._actors: dict[int, object] = {}
         #: Those that an earlier coordinator began, and whose receipts are to be asked for at the next poll.
@@ -213,6 +219,7 @@ class Driver:
         if new is old:
             return []
         self._live_nodes = new
+        self._list_newcomers([live.member for live in new.values()])
         events = [{"down": name} for name in old.keys() - new.keys()]
         self.departures += sum(old[name].member.notice_seconds > 0 for name in old.keys() - new.keys())
         for name, live in new.items():
@@ -233,6 +240,20 @@ class Driver:
                 events.append({"up": place | stay | duties})
         return [json.dumps(event) for event in events]
 
+    def _list_newcomers(self, members: list[Member]) -> None:
+        """A node that has restarted, or that was away when the job was taken over, may have work on its disk."""
+        present = {(member.name, member.incarnation): member for member in members}
+        listed = set(present) if self._listed is None else self._listed
+        for newcomer in present.keys() - listed:
+            self._pool.submit(self._tell_files, present[newcomer])
+        self._listed = listed | present.keys()
+
+    def _tell_files(self, member: Member) -> None:
+        stored = []
+        with contextlib.suppress(_native.StoreError):
+            stored = self._store.impatient(timeout=_INHERIT_SECONDS).list(member.peer, self._folder)
+        self.tell("found", {"node": member.name, "files": [(file.name, file.checksum) for file in stored]})
+
     def _notice(self, member: Member) -> dict[str, float | None] | None:
         """Its deadline counts from when it was first seen here, so no two clocks are compared."""
         if not 0 < member.notice_seconds < math.inf:
@@ -244,21 +265,36 @@ class Driver:
         actor = self._live_nodes[node].actor
         self._actors.update(dict.fromkeys(attempts, actor))
         reply = actor.run.remote(f"{_native.TASK_FORMAT}\n{assignments}").future()
-        reply.add_done_callback(partial(self._on_reply, attempts))
+        reply.add_done_callback(partial(self._on_run, self._peer(node), attempts))
         if self._should_introduce and introductions.is_the_plan(assignments):
             self._should_introduce = False
             self.in_background(
                 partial(introductions.introduce, self._live_nodes, self._excluded.tasks | {node})
             )
 
-    def _on_reply(self, attempts: list[int], reply: Future) -> None:
+    def _on_run(self, peer: tuple[str, str], attempts: list[int], reply: Future) -> None:
+        if not isinstance(reply.exception(), ActorDiedError):
+            return self._on_reply(attempts, reply)
+        self._detector.ping_now()
+        with contextlib.suppress(RuntimeError):  # The driver has been closed.
+            self._pool.submit(self._on_death, peer, attempts, reply)
+
+    def _on_death(self, peer: tuple[str, str], attempts: list[int], reply: Future) -> None:
+        """A worker that died may have left its task's inputs on its node, with a receipt that says so."""
+        store, interim = self._store.impatient(timeout=_INTERIM_SECONDS), None
+        with contextlib.suppress(_native.StoreError):
+            # Only the tasks of shards share a call, and those hold no input.
+            interim = json.loads(store.get([peer], f"{self._folder}/{_INTERIM_PREFIX}{attempts[0]}.json"))
+        self._on_reply(attempts, reply, interim if interim and interim["kept"] else None)
+
+    def _on_reply(self, attempts: list[int], reply: Future, interim: dict | None = None) -> None:
         for attempt in attempts:
             self._actors.pop(attempt, None)
         if error := reply.exception():
             reason = str(getattr(error, "cause", None) or "its worker died or cannot be reached")
             for attempt in attempts:
                 log.warning("attempt %d: %s", attempt, error)
-                self.tell("crashed", {"attempt": attempt, "reason": reason})
+                self.tell("crashed", {"attempt": attempt, "reason": reason, "interim": interim})
             self._detector.ping_now()
         else:
             for receipt in self._receipt_in(reply.result()).split("\n"):

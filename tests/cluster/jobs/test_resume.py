@@ -175,13 +175,28 @@ def test_a_node_that_is_late_to_give_a_folder_up_leaves_the_resumed_job_alone(ri
     assert records.find(rig.etcd, "raced").folder == folder
 
 
-def test_a_job_that_was_cancelled_as_it_committed_leaves_nothing_to_adopt(rig):
+def test_a_job_that_was_cancelled_as_it_committed_leaves_nothing_to_adopt_and_keeps_its_work(rig):
     rig.arm("commit.before")
-    rig.kestrel("run", "small", "--job=labelled", "--detach")
-    rig.caught("commit.before")
+    rig.kestrel("run", "cloud", "--job=labelled", "--detach", *WORDS)
+    held, folder = rig.caught("commit.before"), records.find(rig.etcd, "labelled").folder
+
+    def has_a_label() -> bool:
+        return any(find_files(rig.path(node), f"{folder}/label-*") for node in rig.config.nodes)
+
+    assert has_a_label()
     rig.client.cancel("labelled")
-    folder = records.find(rig.etcd, "labelled").folder
-    rig.until(lambda: folder not in rig.folders_on_disks())
+    rig.until(lambda: not has_a_label())
+    held.unlink()
+    report = finish(rig, "labelled")
+    assert records.find(rig.etcd, "labelled").folder == folder
+    assert report["cpu_seconds"] < report["cpu_seconds_resumed"]
+
+
+def test_a_change_of_priority_does_not_count_as_a_lost_coordinator(rig):
+    held_at(rig, "fickle", "balance")
+    for priority in ["high", "low"] * 3:
+        rig.kestrel("run", "cloud", "--job=fickle", "--detach", *WORDS, f"--priority={priority}")
+    assert records.find(rig.etcd, "fickle").barren_turns < 2
 
 
 def test_a_drain_does_not_wait_for_a_stopped_job_which_then_goes_on_without_the_node(rig):
@@ -235,6 +250,7 @@ def test_a_job_starts_afresh_on_smaller_nodes_or_if_far_more_of_them_would_end_i
     assert resumption.still_suits(spec, spec | {"workers": 7}, 0.1)
     assert resumption.still_suits(spec, spec | {"workers": 40}, 0.8)
     assert not resumption.still_suits(spec, spec | {"workers": 40}, 0.1)
+    assert resumption.still_suits(spec, spec | {"workers": 40}, 0.1, has_room=False)
     assert not resumption.still_suits(spec, spec | {"worker_memory_bytes": 4}, 0.8)
 
 

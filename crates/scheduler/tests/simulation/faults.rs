@@ -27,6 +27,8 @@ pub enum Trouble {
     Deaf,
     Mute,
     OneLink,
+    /// The host and this other one cannot reach each other. It is not among those that are drawn.
+    LinkTo(usize),
     Unheard,
     NewCoordinator,
     /// See [`crate::machines::Machines::plans_differently`]. It is not among those that are drawn.
@@ -99,6 +101,12 @@ impl World<'_> {
             Trouble::FullDisk => machine.is_full = is_on,
             Trouble::Unheard => machine.is_unheard = is_on,
             Trouble::Deaf | Trouble::Mute | Trouble::OneLink => self.cut(fault.trouble, host, is_on),
+            Trouble::LinkTo(other) if other != host && is_on => {
+                self.machines.cuts.extend([(host, other), (other, host)])
+            }
+            Trouble::LinkTo(other) => {
+                self.machines.cuts.retain(|cut| ![(host, other), (other, host)].contains(cut))
+            }
             Trouble::NewPlanner => self.machines.plans_differently = is_on,
             _ if !is_on => {}
             Trouble::WorkerDies => self.kill_worker(fault.node),

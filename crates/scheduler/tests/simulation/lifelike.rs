@@ -5,7 +5,7 @@ use kestrel_task::{Kind, Stage};
 use rayon::prelude::*;
 
 use crate::faults::{self, Fault, Trouble};
-use crate::light::{governed_replication, replication_but_for_scouts, scouts_bytes};
+use crate::light::{replication_but_for_scouts, scouts_bytes};
 use crate::machines::number;
 use crate::model::{Dice, EITHER_COPY, Model, PARTED_REPLICATION};
 use crate::parts::{connected, moved_bytes};
@@ -130,13 +130,12 @@ fn most_after(
     starts.into_par_iter().map(replication).reduce(|| 0.0, f64::max)
 }
 
-/// After the second loss time comes first, so scouts may pass the limit. Nothing else may.
 #[test]
 fn a_limit_with_room_for_two_losses_holds_when_the_nodes_are_only_half_dead() {
     use Trouble::{Destroy, FullDisk, Slow, WorkerHangs};
     for vary in EITHER_COPY {
         for (first, second) in [(FullDisk, WorkerHangs), (WorkerHangs, Destroy), (Slow, FullDisk)] {
-            let most = most_after(vary, first, Some(second), governed_replication);
+            let most = most_after(vary, first, Some(second), |report| report.replication);
             assert!(most < 2.3, "{most} after {first:?} and {second:?}");
         }
     }

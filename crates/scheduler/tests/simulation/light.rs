@@ -1,8 +1,6 @@
 //! What light copies cost. `journal/designs/scouts.md` says where the figures come from.
 
-use std::collections::BTreeSet;
-
-use kestrel_scheduler::metrics::{Ending, Report, Span};
+use kestrel_scheduler::metrics::Report;
 use kestrel_task::{Kind, Stage};
 
 /// The CPU time of a scout, and of the sifting of its leads, over that of the part without help. A recorded job has the
@@ -42,15 +40,4 @@ pub fn scouts_bytes(report: &Report) -> u64 {
 /// The job's replication, less those.
 pub fn replication_but_for_scouts(report: &Report) -> f64 {
     report.replication - scouts_bytes(report) as f64 / report.input_bytes as f64
-}
-
-/// The replication that the limit governs, on hosts of one node. That is all of it, until a second node has lost an index.
-pub fn governed_replication(report: &Report) -> f64 {
-    let indexings = || report.timeline.iter().filter(|span| span.task.stage == Stage::Index);
-    let is_lost = |span: &&Span| {
-        span.ending == Ending::Done
-            && indexings().any(|later| later.task == span.task && later.start > span.end)
-    };
-    let losers = BTreeSet::from_iter(indexings().filter(is_lost).map(|span| &span.node));
-    if losers.len() > 1 { replication_but_for_scouts(report) } else { report.replication }
 }

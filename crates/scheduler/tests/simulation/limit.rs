@@ -6,7 +6,7 @@ use rayon::prelude::*;
 
 use crate::faults::{self, Fault, Trouble};
 use crate::forever;
-use crate::light::governed_replication;
+use crate::light::replication_but_for_scouts;
 use crate::model::{Dice, EITHER_COPY, Model, PARTED_REPLICATION};
 use crate::parts::{connected, moved_bytes};
 use crate::world::World;
@@ -195,7 +195,7 @@ fn a_job_of_fixed_regions_steals_only_as_far_as_its_limit_allows() {
 }
 
 #[test]
-fn a_cut_link_costs_a_job_of_fixed_regions_no_more_than_making_both_again() {
+fn a_cut_link_costs_a_job_of_fixed_regions_no_more_than_making_one_again() {
     for vary in EITHER_COPY {
         let troubles = [Trouble::Deaf, Trouble::Mute, Trouble::OneLink];
         let cases = troubles.into_iter().flat_map(|trouble| (0..6).map(move |node| (trouble, node)));
@@ -204,11 +204,11 @@ fn a_cut_link_costs_a_job_of_fixed_regions_no_more_than_making_both_again() {
             model.spec.regions = Some(2);
             let mut world = World::lifelike(&model, 1, 0);
             world.fault_round = 2;
-            // If both regions are lost, time comes first.
-            governed_replication(&world.run(&[forever(trouble, node)]).unwrap())
+            // The loss of either region passes the limit, and time then comes first.
+            replication_but_for_scouts(&world.run(&[forever(trouble, node)]).unwrap())
         };
         let most = Vec::from_iter(cases).into_par_iter().map(replication).reduce(|| 0.0, f64::max);
-        assert!(most < 2.0 * PARTED_REPLICATION, "{most}");
+        assert!(most < 1.6 * PARTED_REPLICATION, "{most}");
     }
 }
 

@@ -20,6 +20,7 @@ mod recorded;
 mod replay;
 mod scouts;
 mod setbacks;
+mod waste;
 mod world;
 
 use std::panic::catch_unwind;

@@ -100,6 +100,7 @@ fn take_a_tenth<'a>(world: impl Fn() -> World<'a> + Sync, seconds: f64) -> f64 {
             "seed {seed}: {:?}",
             run_again(&report)
         );
+        assert!(report.max_replication.is_none_or(|limit| report.replication < limit));
         report.seconds / calm.seconds
     };
     (0..SEEDS).into_par_iter().map(ratio).reduce(|| 0.0, f64::max)
@@ -122,9 +123,18 @@ fn a_tenth_of_the_hosts_with_small_regions_cost_at_most_a_quarter_more_time() {
 /// A quarter of this job is in tasks that no helper can take, which an heir must run for two regions.
 #[test]
 fn notice_halves_the_cost_of_a_tenth_of_the_hosts_where_helpers_can_do_least() {
-    let model = connected(40, Some(2.0));
+    let model = connected(40, None);
     let cost = |seconds| take_a_tenth(|| World::lifelike(&model, 1, 0), seconds) - 1.0;
     assert!(cost(NOTICE_SECONDS) < 0.5 * cost(NO_NOTICE));
+}
+
+/// An aim for speed that is not met. The limit has no room for the helpers that the heirs would need.
+#[test]
+#[should_panic(expected = "times as long")]
+fn a_tenth_of_the_hosts_cost_at_most_a_quarter_more_time_where_helpers_can_do_least() {
+    let model = connected(40, Some(2.0));
+    let ratio = take_a_tenth(|| World::lifelike(&model, 1, 0), NOTICE_SECONDS);
+    assert!(ratio <= 1.25, "the job took {ratio} times as long");
 }
 
 fn small(limit: Option<f64>) -> Model {

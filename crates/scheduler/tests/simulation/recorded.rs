@@ -41,22 +41,21 @@ fn seconds_of_loss(report: &Report) -> f64 {
         - Summary::of(report).stages[&Stage::Match].end
 }
 
-/// The recorded bytes leave no room for helpers, except in a recovery. The real job rebuilt its region on one machine.
+/// The recorded bytes leave no room for helpers, so the region is rebuilt on one machine, as in the real job.
 #[test]
-fn the_recorded_full_load_ends_match_as_it_really_did_and_rebuilds_a_region_in_two_fifths_of_the_time() {
+fn the_recorded_full_load_ends_match_and_rebuilds_a_region_as_it_really_did_under_the_limit() {
     let report = full_load();
     let figures = |report: &Report| {
         let job = Summary::of(report);
         [job.stages[&Stage::Match].end, job.even_seconds, seconds_of_loss(report)]
     };
-    let [real, simulated] = [&report, &replay(&report, Scaling::NONE)].map(figures);
+    let job = replay(&report, Scaling::NONE);
+    assert!(job.replication < 2.0, "{}", job.replication);
+    let [real, simulated] = [&report, &job].map(figures);
     assert_eq!(real.map(f64::round), [1139.0, 584.0, 507.0]);
     let [match_end, even, loss] = std::array::from_fn(|at| simulated[at] / real[at]);
     let is_near = |ratio: f64| (ratio - 1.0).abs() <= 0.15;
-    assert!(
-        is_near(match_end) && is_near(even) && (0.32..0.4).contains(&loss),
-        "{simulated:?} against {real:?}"
-    );
+    assert!(is_near(match_end) && is_near(even) && is_near(loss), "{simulated:?} against {real:?}");
 }
 
 #[test]
@@ -80,6 +79,8 @@ fn with_room_for_scouts_its_machines_end_match_together_under_the_limit() {
     // Even work would end it at 711 s.
     let match_end = Summary::of(&job).stages[&Stage::Match].end;
     assert!(match_end < 1.2 * 711.0 && job.replication < 2.0, "{match_end} s, at {}", job.replication);
+    // The real job took 507 s to rebuild its region.
+    assert!(seconds_of_loss(&job) < 0.4 * 507.0, "{} s", seconds_of_loss(&job));
 }
 
 #[test]

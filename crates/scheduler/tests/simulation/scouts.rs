@@ -8,7 +8,7 @@ use rayon::prelude::*;
 
 use crate::faults::{Fault, Trouble};
 use crate::forever;
-use crate::light::scouts_bytes;
+use crate::light::{replication_but_for_scouts, scouts_bytes};
 use crate::machines::number;
 use crate::model::{Model, PARTED_REPLICATION};
 use crate::parts::{connected, moved_bytes};
@@ -89,7 +89,7 @@ fn a_fault_at_any_step_of_helping_costs_only_time() {
 }
 
 #[test]
-fn the_limit_holds_through_one_loss_and_after_a_second_time_comes_first() {
+fn time_comes_first_only_once_the_losses_alone_pass_the_limit() {
     let limit = PARTED_REPLICATION * (1.0 + 1.0 / 12.0) + 0.02;
     let model = uneven(Some(limit));
     let first = loss_at(&run(&model, &[]), Stage::Refine, 2);
@@ -101,6 +101,10 @@ fn the_limit_holds_through_one_loss_and_after_a_second_time_comes_first() {
     let scouts = BTreeSet::from_iter(done(&two, Stage::ScoutRematch).map(|span| &span.node));
     assert!(scouts.len() >= 6, "{scouts:?}");
     assert!(two.replication > limit && two.warning.is_some());
+
+    let limit = replication_but_for_scouts(&two) + 0.03;
+    let kept = run(&uneven(Some(limit)), &[first, second]);
+    assert!(kept.faults.len() >= 2 && kept.replication < limit, "{} of {limit}", kept.replication);
 }
 
 /// The schedule itself says which copies come before the limit, and `World` does not check those.

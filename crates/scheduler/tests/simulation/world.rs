@@ -49,6 +49,11 @@ impl Timing {
     };
 }
 
+/// The machine's files, as (path, checksum).
+fn listing(machine: &Machine) -> Vec<(String, String)> {
+    machine.disk.iter().map(|(id, stored)| (path(FOLDER, *id), stored.content.to_string())).collect()
+}
+
 pub struct World<'a> {
     model: &'a Model,
     pub machines: Machines,
@@ -64,6 +69,8 @@ pub struct World<'a> {
     takeover_at: f64,
     /// The incarnation of each node that the coordinator takes to be up, and when it last answered.
     seen: Vec<(Option<u64>, f64)>,
+    /// The nodes whose files the coordinator has asked for, each with its incarnation then.
+    listed: BTreeSet<(usize, u64)>,
     events: Vec<Event>,
     /// Copies and confirmations, with the turn that asked and the time at which they end.
     operations: Vec<(u64, f64, Action)>,
@@ -129,6 +136,7 @@ impl<'a> World<'a> {
             turn: 0,
             takeover_at: 0.0,
             seen: Vec::new(),
+            listed: BTreeSet::new(),
             events: Vec::new(),
             operations: Vec::new(),
             catalog: vec![Vec::new(); model.spec.shards as usize],
@@ -215,7 +223,11 @@ impl<'a> World<'a> {
                 if is_ours && !self.machines.all[number(&receipt.node)].is_unheard {
                     self.events.push(Event::Receipt(Box::new(receipt)));
                 } else if is_ours {
-                    self.events.push(Event::Crashed { attempt: receipt.attempt, reason: "no reply".into() });
+                    self.events.push(Event::Crashed {
+                        attempt: receipt.attempt,
+                        reason: "no reply".into(),
+                        interim: None,
+                    });
                 }
             }
             self.do_operations();
@@ -297,7 +309,11 @@ impl<'a> World<'a> {
         }
         match &self.machines.all[number(node)] {
             machine if machine.is_dead || machine.is_unheard => {
-                self.events.push(Event::Crashed { attempt: assignment.attempt, reason: "refused".into() });
+                self.events.push(Event::Crashed {
+                    attempt: assignment.attempt,
+                    reason: "refused".into(),
+                    interim: None,
+                });
             }
             machine => {
                 // A part of the search at home holds only its region's index while it waits for the core.
@@ -462,6 +478,9 @@ impl<'a> World<'a> {
                         notice: machine.notice,
                     };
                     self.events.push(Event::Up(member));
+                    if self.listed.insert((node, incarnation)) {
+                        self.events.push(Event::Found { node: name(node), files: listing(machine) });
+                    }
                 }
             } else if self.now - *heard_at > if machine.is_dead { 0.1 } else { self.timing.detect_seconds } {
                 self.events.extend(seen.take().map(|_| Event::Down(name(node))));
@@ -484,7 +503,7 @@ impl<'a> World<'a> {
         let Machine { running, unsent, .. } = &mut self.machines.all[node];
         let running = running.drain(..).map(|task| task.assignment.attempt);
         for attempt in Vec::from_iter(unsent.drain(..).map(|receipt| receipt.attempt).chain(running)) {
-            let crash = Event::Crashed { attempt, reason: "killed".into() };
+            let crash = Event::Crashed { attempt, reason: "killed".into(), interim: None };
             self.events.extend(self.is_ours(attempt).then_some(crash));
         }
     }
@@ -501,6 +520,7 @@ impl<'a> World<'a> {
             self.barren_turns = if has_got_on { 0 } else { self.barren_turns + u32::from(is_barren) };
         }
         self.adopted.clear();
+        self.listed.clear();
         (self.schedule, self.takeover_at) = (None, self.now + self.dice.between(0.1, 4.0));
         self.turn += 1;
         self.account = Account::default();
@@ -545,9 +565,8 @@ impl<'a> World<'a> {
                 let found =
                     machine.receipts.iter().filter(|each| Some(each.task.stage) != self.forgotten_stage);
                 receipts.extend(found.cloned());
-                let held =
-                    machine.disk.iter().map(|(id, stored)| (path(FOLDER, *id), stored.content.to_string()));
-                files.push((name(node), held.collect()));
+                files.push((name(node), listing(machine)));
+                self.listed.insert((node, machine.incarnation));
             }
         }
         self.schedule = Some(Schedule::new(setup, self.now));

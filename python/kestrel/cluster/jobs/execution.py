@@ -52,8 +52,6 @@ log = logging.getLogger(__name__)
 _BARREN_TURNS_MAX = 16
 #: How often a job that stands still asks whether repair has moved its shards.
 _RELOCATE_SECONDS = 2.0
-#: After a restart of the whole cluster, how long to wait for the nodes that hold the work so far.
-_REJOIN_SECONDS = 5.0
 
 
 class Execution:
@@ -62,6 +60,8 @@ class Execution:
     def __init__(self, context: Context, leadership: Leadership, detector: FailureDetector) -> None:
         self._context, self._etcd = context, context.etcd
         self._leadership, self._detector = leadership, detector
+        #: The job of the latest turn, as that began.
+        self._last: Job | None = None
 
     def run_job(self, job: Job, is_over: Callable[[Job], bool]) -> None:
         """Returns once the job has failed, its commit has been tried, or `is_over` says it is not ours."""
@@ -100,14 +100,16 @@ class Execution:
             spec["earlier_bytes"] = sum(job.earlier_runs.values())
             spec = replacement.spec_for(self._etcd, job, spec)
             job = replace(job, state=records.RUNNING, started=time.time(), spec=spec)
-        elif is_takeover:
+        elif is_takeover and not self._has_new_priority(job):
             job = job.after_lost_turn(records.history(self._etcd, job.id))
         # Writing the record, even unchanged, shuts out every earlier turn.
         taken = self._etcd.txn(self._guards(job), [job.put(), Get(records.PROGRESS + job.id)])
         if not taken.succeeded:
             return
-        job = replace(job, revision=taken.revision)
+        job = self._last = replace(job, revision=taken.revision)
         earlier = taken.reads[0][0].value if taken.reads[0] else {}
+        if not resumption.has_room_to_start_again(job.spec, earlier):
+            staffing.wait_for_disks(self._context, self._detector, taken.reads[0][0], lambda: is_over(job))
         seconds = max(time.time() - job.started, earlier.get("seconds", 0.0))
         if job.barren_turns >= _BARREN_TURNS_MAX:
             self.fail(job, _explain_barren_turns(earlier))
@@ -169,6 +171,10 @@ class Execution:
         tasks_done = json.loads(driver.schedule.progress())["history"]["tasks_done"]
         self.fail(job, reason, suspends=resumption.survives(job, failure, tasks_done))
 
+    def _has_new_priority(self, job: Job) -> bool:
+        """Whether that is what ended the last turn, so that no coordinator was lost."""
+        return bool(self._last and self._last.folder == job.folder and self._last.priority != job.priority)
+
     def _resumed(self, job: Job, snapshot: Snapshot) -> Job | None:
         """The job once it runs in its suspended folder again. None if its turn is over, or it must start afresh."""
         progress, opened = catalog.read(
@@ -178,7 +184,8 @@ class Execution:
         if not opened:
             return self._start_again(job, "has lost its files")
         spec_now = self._spec(snapshot, job.options, self._excluded())
-        if not resumption.still_suits(job.spec, spec_now, earlier.get("progress", 0.0)):
+        has_room = resumption.has_room_to_start_again(job.spec, earlier)
+        if not resumption.still_suits(job.spec, spec_now, earlier.get("progress", 0.0), has_room):
             return self._start_again(job, "was planned for other nodes")
         job = replace(job, state=records.RUNNING, started=time.time() - earlier.get("seconds", 0.0))
         writes = [job.put(), *suspension.unmark(job.folder)]
@@ -280,14 +287,7 @@ class Execution:
         }
 
     def _take_over(self, driver: Driver, job: Job, earlier: dict, is_resumed: bool) -> bool:
-        deadline = time.monotonic() + _REJOIN_SECONDS
-        while time.monotonic() < deadline:
-            if (
-                3 * sum(live.actor is not None for live in self._detector.live_nodes().values())
-                >= 2 * job.spec["workers"]
-            ):
-                break
-            time.sleep(0.01)
+        staffing.wait_for_rejoining(self._detector, job.spec["workers"])
         here, former = self._context.node.name, earlier.get("coordinator", "another node")
         what = "took the job up again" if former == here else f"took over as coordinator from {former}"
         what = "resumed the job" if is_resumed else what

@@ -4,6 +4,7 @@ The record keeps the folder and the spec together, with the pace, beside the sam
 carried from one folder to another, so no file can meet other batches, another plan or other rules.
 """
 
+import math
 import time
 from dataclasses import replace
 from typing import Any
@@ -17,6 +18,8 @@ _GRUDGES = ("idle_seconds", "last_trouble", "crashes")
 _CALM: dict[str, Any] = {"stalled": None, "waiting_for": None, "slowest_nodes": [], "lost": []}
 #: A job starts afresh on a cluster that has grown if that is this many times faster, since it copies the points again.
 _SPEEDUP_MIN = 2.0
+#: A job that exchanges no more than this is mostly headers, and is not held to its limit. As in the scheduler.
+_TINY_BYTES_MAX = 1e6
 
 
 def is_possible(etcd: Etcd, job: Job) -> bool:
@@ -43,11 +46,22 @@ def requeued(etcd: Etcd, stopped: Job) -> tuple[Job, list[Clause]]:
     return job, [job.put(), *writes]
 
 
-def still_suits(spec: dict[str, Any], now: dict[str, Any], share_done: float) -> bool:
-    """Whether to go on under `spec`, on a cluster for which a new job would be given the spec `now`."""
+def still_suits(spec: dict[str, Any], now: dict[str, Any], share_done: float, has_room: bool = True) -> bool:
+    """Whether to go on under `spec`, on a cluster for which a new job would be given the spec `now`.
+
+    Only a job that `has_room` under its limit on replication starts again to save time.
+    """
     cores, cores_now = (each["workers"] * each["worker_threads"] for each in (spec, now))
+    is_outgrown = (1 - share_done) * cores_now >= _SPEEDUP_MIN * cores
     fits = now["worker_memory_bytes"] >= spec["worker_memory_bytes"]
-    return bool(fits and (1 - share_done) * cores_now < _SPEEDUP_MIN * cores)
+    return bool(fits and not (is_outgrown and has_room))
+
+
+def has_room_to_start_again(spec: dict[str, Any], progress: dict[str, Any]) -> bool:
+    """Whether the job would stay under its limit on replication if all its work so far were lost."""
+    total = progress.get("replication", 0.0) + (progress.get("expected_replication") or 0.0)
+    is_tiny = spec["points"] * (8 + 4 * spec["dim"]) * total <= _TINY_BYTES_MAX
+    return bool(is_tiny or total <= (spec.get("max_replication") or math.inf))
 
 
 def survives(job: Job, failure: dict[str, Any], tasks_done: int) -> bool:

@@ -6,7 +6,7 @@ import time
 from collections.abc import Callable, Collection
 
 from kestrel.cluster.context import Context
-from kestrel.cluster.etcd import Get
+from kestrel.cluster.etcd import Entry, Get
 from kestrel.cluster.etcd.members import DESIRED_MEMBERS
 from kestrel.cluster.membership import HEAD_KEY
 from kestrel.runtime.failure_detector import FailureDetector, LiveNode
@@ -20,6 +20,10 @@ _HOSTS_FOR_A_WHOLE_CORE = 90
 _LULL_SECONDS, _WAIT_SECONDS_MAX = 5, 50
 #: Once this share of the nodes has a worker, the last few get only a small cluster's lull.
 _NEARLY_ALL = 0.9
+#: How long a job that is taken over waits for most of its workers.
+_REJOIN_SECONDS = 5.0
+#: After a restart of the whole cluster, it waits for the disks that hold its work until none has returned for this long.
+_RETURN_LULL_SECONDS = 20.0
 
 
 def wait_for_workers(detector: FailureDetector, period_scale: float, is_over: Callable[[], bool]) -> None:
@@ -41,6 +45,34 @@ def wait_for_workers(detector: FailureDetector, period_scale: float, is_over: Ca
         if workers == nodes or now - last_join > lull:
             return
         time.sleep(0.02 * period_scale)
+
+
+def wait_for_rejoining(detector: FailureDetector, workers: int) -> None:
+    """Returns once two thirds of so many workers are there, or after a few seconds."""
+    deadline = time.monotonic() + _REJOIN_SECONDS
+    while time.monotonic() < deadline:
+        if 3 * sum(live.actor is not None for live in detector.live_nodes().values()) >= 2 * workers:
+            return
+        time.sleep(0.01)
+
+
+def wait_for_disks(
+    context: Context, detector: FailureDetector, progress: Entry, is_over: Callable[[], bool]
+) -> None:
+    """Waits for the nodes that the job had at its last `progress`, if most of those that are up have restarted since.
+
+    Machines do not boot in step, and a coordinator reads the receipts only once.
+    """
+    gone = {name for how in ("lost", "left", "never_had") for name in progress.value.get(how, ())}
+    had = {node.name for node in context.config.nodes.values() if gone.isdisjoint((node.name, node.host))}
+    lull, last_return = min(_RETURN_LULL_SECONDS, context.config.settings.stall_seconds / 2), time.monotonic()
+    while had and time.monotonic() - last_return < lull and not is_over():
+        live = detector.live_nodes()
+        if 2 * sum(each.member.incarnation < progress.modified for each in live.values()) > len(live):
+            return
+        if had & live.keys():
+            had, last_return = had - live.keys(), time.monotonic()
+        time.sleep(0.02)
 
 
 def spared(context: Context, nodes: Collection[LiveNode]) -> set[str]:

@@ -6,7 +6,7 @@ from collections.abc import Collection
 from kestrel.cluster.catalog import suspension
 from kestrel.cluster.context import Context
 from kestrel.cluster.disk import Disk, Listing
-from kestrel.cluster.etcd import Entry
+from kestrel.cluster.etcd import Entry, Modified
 from kestrel.cluster.restore import labels
 
 #: From a failure in the night until someone has had a morning to see to it.
@@ -32,10 +32,16 @@ def evict_for_this_disk(context: Context, marks: dict[str, Entry], disk: Disk, l
         if kept > free:
             suspension.evict(context.etcd, marks[folder], "this disk is short of space")
             free, kept = free + size, kept - size
-        elif _has_a_label(files[folder]):
-            suspension.evict(context.etcd, marks[folder], "its job was stopped as it committed")
+        else:
+            _remove_labels(context, marks[folder], disk, files[folder])
 
 
-def _has_a_label(paths: Collection[str]) -> bool:
-    """After a restore such a folder could be adopted, and a cancelled job would then have committed."""
-    return any(labels.is_from_writer(path.rpartition("/")[2]) for path in paths)
+def _remove_labels(context: Context, mark: Entry, disk: Disk, paths: Collection[str]) -> None:
+    """A job that was stopped as it committed has left its label. After a restore, that would pass for a result.
+
+    The mark is read after the paths were listed, so none of them is the label of a later run.
+    """
+    found = [path for path in paths if labels.is_from_writer(path.rpartition("/")[2])]
+    if found and context.etcd.txn([Modified(mark.key, mark.modified)]).succeeded:
+        for path in found:
+            disk.unlink(path)

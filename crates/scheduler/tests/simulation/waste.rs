@@ -1,0 +1,153 @@
+//! A fault that leaves a host's work on its disk must cost no more than the limit has room for.
+
+use kestrel_scheduler::metrics::{Ending, Report};
+use kestrel_task::{Kind, Stage};
+use rayon::prelude::*;
+
+use crate::faults::{Fault, Trouble};
+use crate::forever;
+use crate::light::replication_but_for_scouts;
+use crate::machines::number;
+use crate::model::Model;
+use crate::parts::connected;
+use crate::world::World;
+
+fn run(model: &Model, faults: &[Fault]) -> Report {
+    World::lifelike(model, 1, 0).run(faults).unwrap_or_else(|failure| panic!("{failure:?} after {faults:?}"))
+}
+
+/// Jobs of so few regions that each is a large share of the bytes.
+fn few_regions() -> Vec<Model> {
+    let mut models = vec![
+        Model::with_parts(0, 4, 8, 1, 8),
+        Model::with_parts(0, 7, 14, 3, 4),
+        Model::with_parts(0, 6, 12, 2, 16),
+        Model::with_parts(0, 6, 12, 3, 4).with_direct_exchange(),
+        Model::with_segments(0, 5, 10, 3, 4, 2),
+        Model::clustered(7, 3),
+        Model::clustered(6, 6),
+    ];
+    models.iter_mut().for_each(|model| (model.hardness, model.spec.max_replication) = (3.0, Some(0.01)));
+    models
+}
+
+/// Each stage's start in the first region, with the node that runs it, and the owner of the last region.
+fn moments(model: &Model, calm: &Report) -> Vec<(Stage, f64, usize, usize)> {
+    let done = || calm.timeline.iter().filter(|span| span.ending == Ending::Done);
+    let last = done().find(|span| model.graph.region(span.task) == Some(model.regions - 1)).unwrap();
+    let stages = model.graph.stages().iter().filter(|spec| spec.is_regional());
+    let first =
+        stages.filter_map(|spec| done().find(|span| (span.task.stage, span.task.index) == (spec.stage, 0)));
+    first.map(|span| (span.task.stage, span.start, number(&span.node), number(&last.node))).collect()
+}
+
+/// Gives the job a limit with room for the loss of a host, and for little else.
+fn with_room_for_one_loss(mut model: Model) -> Model {
+    // A retry that must pass its limit copies nothing that it can do without.
+    let forced = |faults: &[Fault]| {
+        let mut world = World::lifelike(&model, 1, 0);
+        world.earlier_runs.insert(Kind::Points, 1);
+        world.run(faults).unwrap()
+    };
+    let loss = |(_, start, node, _)| {
+        replication_but_for_scouts(&forced(&[Fault { start, ..forever(Trouble::Destroy, node) }]))
+    };
+    let most = moments(&model, &forced(&[])).into_iter().map(loss).fold(0.0, f64::max);
+    model.spec.max_replication = Some(1.05 * most);
+    model
+}
+
+#[test]
+fn no_single_fault_takes_a_job_over_a_limit_that_has_room_for_a_lost_host() {
+    use Trouble::*;
+    let overruns = |(job, model): (usize, Model)| {
+        let model = with_room_for_one_loss(model);
+        let (limit, mut faults) = (model.spec.max_replication.unwrap(), Vec::new());
+        for (stage, start, node, other) in moments(&model, &run(&model, &[])) {
+            let link = LinkTo(other);
+            for trouble in [
+                Pause,
+                Kill,
+                PowerLoss,
+                Unheard,
+                WorkerRestarts,
+                WorkerHangs,
+                Slow,
+                FullDisk,
+                Deaf,
+                Mute,
+                link,
+            ] {
+                let ends = [1.5, 3.0, 8.0, f64::INFINITY].map(|seconds| start + seconds);
+                faults.extend(ends.map(|end| (stage, Fault { trouble, node, start, end })));
+            }
+        }
+        let overrun = |(stage, fault): (Stage, Fault)| {
+            let (replication, seconds) = (run(&model, &[fault]).replication, fault.end - fault.start);
+            (replication > limit).then(|| {
+                format!(
+                    "job {job}, {:?} in {stage:?} for {seconds:.1} s: {replication:.2} > {limit:.2}",
+                    fault.trouble
+                )
+            })
+        };
+        faults.into_par_iter().filter_map(overrun).collect::<Vec<_>>()
+    };
+    let overruns: Vec<_> = few_regions().into_par_iter().enumerate().flat_map(overruns).collect();
+    assert!(overruns.is_empty(), "{overruns:#?}");
+}
+
+/// A job of six regions with room for one loss, and when its last stage begins.
+fn tight_job(parts: u32) -> (Model, f64) {
+    let mut model = if parts > 1 { Model::with_parts(0, 6, 12, 6, parts) } else { Model::clustered(6, 6) };
+    (model.hardness, model.spec.max_replication) = (3.0, Some(0.01));
+    let model = with_room_for_one_loss(model);
+    let (_, start, ..) = moments(&model, &run(&model, &[])).pop().unwrap();
+    (model, start)
+}
+
+#[test]
+fn work_that_the_limit_has_no_room_to_repeat_waits_for_hosts_that_pause_or_restart() {
+    for (parts, trouble) in
+        [1, 4].into_iter().flat_map(|parts| [(parts, Trouble::Pause), (parts, Trouble::Kill)])
+    {
+        let (model, start) = tight_job(parts);
+        let mut faults = Vec::from_iter((0..4).map(|node| Fault { trouble, node, start, end: start + 12.0 }));
+        for _ in 0..2 {
+            let replication = run(&model, &faults).replication;
+            assert!(Some(replication) < model.spec.max_replication, "{replication} after {faults:?}");
+            faults.push(Fault { start: start + 13.0, ..forever(Trouble::NewCoordinator, 0) });
+        }
+    }
+}
+
+#[test]
+fn a_job_that_cannot_keep_its_limit_does_not_wait_for_a_host_or_a_worker() {
+    for parts in [1, 4] {
+        let (mut model, start) = tight_job(parts);
+        model.spec.max_replication = Some(0.5);
+        for trouble in [Trouble::Destroy, Trouble::WorkerRestarts, Trouble::WorkerHangs] {
+            let mut world = World::lifelike(&model, 1, 0);
+            world.earlier_runs.insert(Kind::Points, 1);
+            let seconds = world.run(&[Fault { start, ..forever(trouble, 0) }]).unwrap().seconds - start;
+            assert!(seconds < 15.0, "{seconds} s after {trouble:?}, with {parts} parts");
+        }
+    }
+}
+
+#[test]
+fn a_host_with_broken_links_is_given_no_lost_region_and_gets_no_other_called_unreachable() {
+    let mut model = connected(12, None);
+    model.hardness = 150.0;
+    let mut faults =
+        Vec::from_iter((1..4).map(|other| Fault { start: 20.0, ..forever(Trouble::LinkTo(other), 0) }));
+    let alone = run(&model, &faults);
+    let start = alone.timeline.iter().find(|span| span.task.stage == Stage::Merge).unwrap().start;
+    faults.push(Fault { start, ..forever(Trouble::Destroy, 8) });
+    let report = run(&model, &faults);
+    let mut late =
+        report.timeline.iter().filter(|span| span.start > start && span.task.stage == Stage::Index);
+    assert!(late.clone().count() > 0 && late.all(|span| span.node != "n0"));
+    let mut accused = report.faults.iter().filter(|fault| fault.what.contains("cannot be reached"));
+    assert!(accused.all(|fault| fault.node.as_deref() == Some("n0")), "{:?}", report.faults);
+}
