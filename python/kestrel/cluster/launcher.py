@@ -16,9 +16,10 @@ from ray._private.ray_constants import KV_NAMESPACE_SESSION
 from ray._raylet import GcsClient
 
 from kestrel.cluster.config import Config
-from kestrel.cluster.etcd import Created, Entry, Etcd, Put, connect
+from kestrel.cluster.etcd import Created, Entry, Etcd, Get, Mirror, Put, connect
 from kestrel.cluster.etcd.fence import Fence
 from kestrel.cluster.host import ray_launch
+from kestrel.cluster.host.ray_host import barren_heads
 from kestrel.cluster.membership import HEAD_KEY, WORKERS, Membership
 from kestrel.cluster.processes import ProcessRegistry, log_to_stderr
 from kestrel.cluster.worker import NodeWorker
@@ -78,7 +79,9 @@ class ActorLauncher:
     """Keeps one worker actor on each member, for the head that was elected at `epoch`."""
 
     def __init__(self, config: Config, etcd: Etcd, epoch: int) -> None:
-        self._config, self._epoch = config, epoch
+        self._config, self._etcd, self._epoch = config, etcd, epoch
+        #: Stretches the time to join, after heads under which no worker did. It lasts until every node has one.
+        self._slowness = 2 ** barren_heads(etcd)
         self._changed = threading.Event()
         self._membership = Membership(etcd, self._changed.set)
         self._starting: dict[str, _Starting] = {}
@@ -87,11 +90,13 @@ class ActorLauncher:
         self._overdue: Counter[str] = Counter()
 
     def run(self) -> None:
-        """Never returns: the host's supervisor kills this process when the head changes."""
+        """Never returns: the process ends when the head changes."""
         while True:
             self._changed.clear()
             members = self._membership.members()
             self._review(members)
+            if self._slowness > 1 and members and all(member.worker for member in members.values()):
+                self._slowness = 1
             # A node that has been restarted, as by an upgrade, may well be mended.
             self._failures = {
                 name: failures
@@ -126,7 +131,9 @@ class ActorLauncher:
     def _patience(self, name: str) -> float:
         """Where many are late, the head is busy. It would have to tell every raylet of each one that was given up."""
         crowding = min(max(1.0, len(self._starting) / _FEW_STARTING), self._config.period_scale)
-        return _step(START_SECONDS, self._overdue[name]) * max(self._config.oversubscription, crowding)
+        return _step(START_SECONDS, self._overdue[name]) * max(
+            self._config.oversubscription, crowding, self._slowness
+        )
 
     def _count_failure(self, member: Member) -> None:
         count = self._failures[member.name].count if member.name in self._failures else 0
@@ -157,16 +164,24 @@ class ActorLauncher:
                 ray.kill(self._starting.pop(name).actor)
 
 
+def _exit_when_deposed(etcd: Etcd, head: Entry) -> None:
+    """The supervisor would end this process too, but whatever cost it the head may be holding it up."""
+    Mirror(etcd, HEAD_KEY).wait(lambda keys: HEAD_KEY not in keys or keys[HEAD_KEY].lease != head.lease)
+    os._exit(0)
+
+
 def main(path: str, host: str, epoch: str) -> None:
     """Joins Ray and launches actors, unless the head of `epoch` has already been replaced."""
     log_to_stderr()
     config = Config.load(path)
     etcd = connect(config, fence=Fence.of_host(config, host)).across_restores()
     registry = ProcessRegistry(config, host)
-    head = etcd.get(HEAD_KEY, fast=True)
-    if not head or head.created != int(epoch):
+    # At one revision, or a launcher that was paused in between would end the workers of its successor.
+    heads, workers = etcd.txn(then=[Get(HEAD_KEY), Get(WORKERS, prefix=True)], fast=True).reads
+    if not heads or (head := heads[0]).created != int(epoch):
         return
-    for worker in etcd.list(WORKERS, fast=True):
+    threading.Thread(target=_exit_when_deposed, args=(etcd, head), name="deposed", daemon=True).start()
+    for worker in workers:
         if worker.value["epoch"] != head.created:
             etcd.revoke(worker.lease)
     own_raylet = {}

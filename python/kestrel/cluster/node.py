@@ -38,6 +38,8 @@ log = logging.getLogger(__name__)
 _NOTICE_SECONDS = 3
 #: While control hosts are silent, each try of a node to catch up asks every host. So larger clusters try less often.
 _CATCH_UP_SECONDS_PER_NODE = 0.05
+#: How long each step of joining waits for a busy etcd. To begin again would only give it more to do.
+_JOIN_BUSY_SECONDS = 20
 #: The pause after a failure to join doubles, until all the nodes together would try 50 times a second.
 _JOIN_PAUSE_SECONDS, _JOIN_PAUSE_SECONDS_PER_NODE = 0.25, 0.02
 
@@ -151,7 +153,7 @@ class NodeProcess:
         catalog restored."""
         self._etcd = self._etcd.anew()
         config, node, etcd, probe = self._config, self._node, self._etcd, self._probe
-        doubts = probe.doubts
+        doubts, etcd.patience_while_busy = probe.doubts, _JOIN_BUSY_SECONDS
         if probe.fault():
             return
         self._check_voters()
@@ -191,7 +193,7 @@ class NodeProcess:
             ).reads
             if not joined or joined[0].lease != context.session.id:
                 return
-            self._context = context
+            self._context, etcd.patience_while_busy = context, 0
             self._withdraw_notice()
             log.info("%s has joined, at %s", node.name, node.endpoint)
             context.membership.members()  # Opened here, so that the services share one watch.

@@ -69,6 +69,9 @@ class NodeWorker(TaskRunner):
         leader, incumbent = registry.find(node.name), etcd.get(key, fast=True)
         if not leader or (incumbent and incumbent.value["incarnation"] == incarnation):
             raise ConflictError(f"{node.name} has stopped, or has a worker")
+        # Before it ends the node's last worker, which may be one that a newer head is starting.
+        if not etcd.txn([Created(HEAD_KEY, epoch)], fast=True).succeeded:
+            raise ConflictError("the head of Ray has changed meanwhile")
 
         # Only a raylet in the node's own session can do this. In any other, `_exit_with_node` alone ties them.
         with contextlib.suppress(PermissionError):

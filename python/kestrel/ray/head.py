@@ -11,6 +11,7 @@ import logging
 import os
 import signal
 import socket
+import ssl
 import threading
 import time
 from collections.abc import Callable, Iterator
@@ -24,6 +25,8 @@ from kestrel.errors import InputError, UnavailableError
 
 #: The job ends when the head has been silent for this long, which leaves it time to clean up before Ray's minute is over.
 _SILENCE_SECONDS_MAX = 30.0
+#: A head whose own thread hangs still greets a client. It is lost once one call has waited for this long.
+_CALL_SECONDS_MAX = 120.0
 _ANSWER_SECONDS = 3.0
 _PAUSE_SECONDS = 1.0
 #: How an HTTP/2 client opens, and the type of the frame with which a server answers.
@@ -37,18 +40,21 @@ class Head:
 
     def __init__(self, address: str):
         self._address, self._silent_seconds, self._closed = address, 0.0, threading.Event()
+        #: The longest that a call has waited.
+        self._call_seconds = 0.0
         threading.Thread(target=self._watch, name="head", daemon=True).start()
 
     @property
     def is_lost(self) -> bool:
         """Whether it has been silent for too long."""
-        return self._silent_seconds >= _SILENCE_SECONDS_MAX
+        return self._silent_seconds >= _SILENCE_SECONDS_MAX or self._call_seconds >= _CALL_SECONDS_MAX
 
     def require(self) -> None:
         """Raises `UnavailableError` if the head is lost."""
         if self.is_lost:
+            seconds = max(self._silent_seconds, self._call_seconds)
             raise UnavailableError(
-                f"Ray's head at {self._address} has not answered for {self._silent_seconds:.0f} s; "
+                f"Ray's head at {self._address} has not answered for {seconds:.0f} s; "
                 "run the job again when it is back"
             )
 
@@ -63,7 +69,10 @@ class Head:
 
         answer: Future[Answer] = Future()
         threading.Thread(target=run, name="ask", daemon=True).start()
+        seconds = 0.0
         while not wait([answer], _PAUSE_SECONDS).done:
+            seconds += _PAUSE_SECONDS
+            self._call_seconds = max(self._call_seconds, seconds)
             self.require()
         return answer.result()
 
@@ -133,6 +142,10 @@ def _answers(address: str) -> bool:
     try:
         with socket.create_connection((host.strip("[]"), int(port)), _ANSWER_SECONDS) as connection:
             if os.environ.get("RAY_USE_TLS", "0").lower() in ("1", "true"):
+                # It trusts no authority, so the handshake fails as soon as the server has said anything.
+                with contextlib.suppress(ssl.SSLError, ConnectionResetError):
+                    tls = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+                    tls.wrap_socket(connection, server_hostname="ray").close()
                 return True
             connection.sendall(_GREETING)
             return connection.recv(4, socket.MSG_WAITALL)[3:] == _SETTINGS

@@ -1,5 +1,6 @@
 """What changes with the size of the cluster. Its file names 200 hosts, of which the first six run."""
 
+import contextlib
 import itertools
 import os
 import signal
@@ -14,10 +15,14 @@ from kestrel.cluster.catalog import records
 from kestrel.cluster.context import Context
 from kestrel.cluster.etcd import connect
 from kestrel.cluster.etcd.connection import lease_for_size
-from kestrel.cluster.host import ray_launch
+from kestrel.cluster.host import pulse, ray_launch
 from kestrel.cluster.jobs import staffing
 from kestrel.cluster.node import join_pauses
+from kestrel.cluster.processes import ProcessRegistry
+from kestrel.core.system import Process
 from kestrel.runtime.failure_detector import LiveNode
+
+from tests.cluster.conftest import Rig
 
 RUNNING, HOSTS = 6, 200
 
@@ -27,6 +32,18 @@ def cluster(start_module_machines):
     cluster = start_module_machines(RUNNING, absent=HOSTS - RUNNING)
     kestrel.connect(cluster.file).ingest("cards", np.random.default_rng(0).random((20_000, 8), np.float32))
     return cluster
+
+
+@contextlib.contextmanager
+def frozen(pids: list[int]):
+    processes = list(map(Process.of, pids))
+    try:
+        for process in processes:
+            process.signal(signal.SIGSTOP, alone=True)
+        yield
+    finally:
+        for process in processes:
+            process.signal(signal.SIGCONT, alone=True)
 
 
 def coordinator(cluster) -> str:
@@ -40,7 +57,35 @@ def test_leases_are_long_unless_a_successor_waits_for_them(cluster):
 
     assert seconds(membership.NODES + "host0-0") == seconds(membership.WORKERS + "host5-0") == "TTL(60s),"
     assert seconds(membership.WORKERS + "host0-0") == "TTL(30s),"
-    assert seconds(membership.HEAD_KEY) == "TTL(10s),"
+    assert seconds(pulse.PULSES + cluster.status()["ray"]["head"]) == "TTL(10s),"
+
+
+def test_a_stalled_etcd_costs_no_head_and_a_frozen_head_does_not_last_as_long_as_its_lease(cluster):
+    etcd, status = connect(cluster.config, patience=120), cluster.status()
+    head, pulses = etcd.get(membership.HEAD_KEY), etcd.list(pulse.PULSES)
+    with frozen([member["pid"] for member in status["etcd"]] + [host["pid"] for host in status["hosts"][:5]]):
+        time.sleep(cluster.config.settings.lease_seconds + 1)
+    for each in pulses:  # A new leader of etcd would have spared them.
+        etcd.revoke(each.lease)
+    Rig.until(lambda: len(etcd.list(pulse.PULSES)) == 5)
+    assert etcd.get(membership.HEAD_KEY) == head
+
+    supervisor = next(host["pid"] for host in status["hosts"] if host["name"] == head.value["host"])
+    with cluster.popen("etcd", "ctl", "lease", "keep-alive", f"{head.lease:x}", process_group=0) as renewal:
+        try:
+            with frozen([supervisor]):
+                Rig.until(lambda: etcd.get(membership.HEAD_KEY) != head)
+                Rig.until(lambda: not ProcessRegistry(cluster.config, head.value["host"]).find("launcher"))
+        finally:
+            Process.of(renewal.pid).kill()
+
+    def has_new_workers() -> bool:
+        now = etcd.get(membership.HEAD_KEY)
+        return (
+            now and [each.value["epoch"] for each in etcd.list(membership.WORKERS)] == [now.created] * RUNNING
+        )
+
+    Rig.until(has_new_workers)
 
 
 def test_nothing_is_slower_with_33_hosts_than_with_one(cluster):

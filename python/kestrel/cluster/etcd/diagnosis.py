@@ -39,6 +39,7 @@ _REFUSED = re.compile(
 _STALE_LEARNERS = "too many learner members"
 _STALE_LEARNERS_REMEDY = "first run the latest etcd 3.5 on every member, which corrects their list"
 _QUOTE_LENGTH_MAX = 300
+_TAIL_BYTES = 64 << 10
 #: How long etcd has to elect itself on an empty folder.
 _TRIAL_SECONDS = 30
 #: A new log begins in term 1, so a later term shows an election.
@@ -58,6 +59,14 @@ def log_length(log: Path) -> int:
     with contextlib.suppress(OSError):
         return log.stat().st_size
     return 0
+
+
+def last_slow_sync(log: Path) -> bytes:
+    """The latest line near the end of the log in which etcd says that a sync took over a second. Empty if none does."""
+    with contextlib.suppress(OSError), log.open("rb") as file:
+        file.seek(max(0, log_length(log) - _TAIL_BYTES))
+        return next((line for line in reversed(file.readlines()[1:]) if b"slow fdatasync" in line), b"")
+    return b""
 
 
 def last_words(log: Path, start: int) -> LastWords:

@@ -74,7 +74,7 @@ def cluster_version(registry: ProcessRegistry, hosts: Iterable[str]) -> Version 
 
 def members_known_to(registry: ProcessRegistry, name: str) -> dict[str, EtcdMember]:
     """The list that the member on that host has, even without a quorum."""
-    listed = _ask_peer(registry, name, "members")
+    listed = _ask_peer(registry, name, "members") or []  # None while it starts.
     rows = ((m["id"], m["peerURLs"][0], m.get("isLearner", False), m.get("name", "")) for m in listed)
     return _by_host(registry.config, rows)
 

@@ -10,10 +10,11 @@ import logging
 import socket
 import struct
 
-from kestrel.cluster.config import Node
+from kestrel.cluster.config import Host, Node
 from kestrel.cluster.context import Context
 from kestrel.cluster.etcd import Entry, Get
 from kestrel.cluster.membership import FAILING, HEAD_KEY, NODES, WORKERS
+from kestrel.cluster.names import last_address
 from kestrel.cluster.processes import ProcessRegistry
 
 log = logging.getLogger(__name__)
@@ -25,8 +26,10 @@ REACH = 16
 
 def _is_listening(address: str, port: int) -> bool | None:
     """True if something listens, False if nothing does, None if there is no telling."""
+    if not (ip := last_address(address)):
+        return None
     try:
-        with socket.create_connection((address, port), timeout=PERIOD_SECONDS) as connection:
+        with socket.create_connection((ip, port), timeout=PERIOD_SECONDS) as connection:
             connection.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
     except ConnectionRefusedError:
         return False
@@ -41,9 +44,6 @@ class LivenessProbe:
     def __init__(self, context: Context) -> None:
         self._context, self._etcd = context, context.etcd
         self._registry = ProcessRegistry(context.config, context.node.host)
-        nodes = list(context.config.nodes.values())
-        place = nodes.index(context.node)
-        self._ahead = (nodes[place + 1 :] + nodes[:place])[:REACH]
         self._revoked_nodes: set[str] = set()
         self._revoked_worker = None
 
@@ -51,14 +51,21 @@ class LivenessProbe:
         """Checks this node's worker and the next nodes of the ring, until the node leaves."""
         while not self._context.stop.wait(PERIOD_SECONDS * self._context.config.period_scale):
             self._check_worker()
-            for node in self._ahead:
-                listening = _is_listening(node.address, node.port)
-                if listening is not False:
-                    self._revoked_nodes.discard(node.name)
-                    break
-                if node.name not in self._revoked_nodes:
-                    self._revoke_leases(node)
-                    self._revoked_nodes.add(node.name)
+            self._check_ring()
+
+    def _check_ring(self) -> None:
+        """The ring is that of the cluster's record. This host's file may lack nodes, or have their old addresses."""
+        recorded, me = self._context.membership.topology(), self._context.node.name
+        if me not in recorded.nodes:
+            return
+        nodes, place = list(recorded.nodes.values()), list(recorded.nodes).index(me)
+        for node in (nodes[place + 1 :] + nodes[:place])[:REACH]:
+            if _is_listening(node.address, node.port) is not False:
+                self._revoked_nodes.discard(node.name)
+                return
+            if node.name not in self._revoked_nodes:
+                self._revoke_leases(node, recorded.hosts[node.host])
+                self._revoked_nodes.add(node.name)
 
     def _check_worker(self) -> None:
         node = self._context.node
@@ -73,9 +80,8 @@ class LivenessProbe:
             log.error("killing the worker, which has outgrown the node's %d MiB", node.memory >> 20)
             worker.kill()
 
-    def _revoke_leases(self, node: Node) -> None:
+    def _revoke_leases(self, node: Node, host: Host) -> None:
         """Revokes the leases that were granted before a refusal, and so cannot be a successor's."""
-        host = self._context.config.hosts[node.host]
         keys = [Get(NODES + node.name), Get(WORKERS + node.name), Get(FAILING + node.name), Get(HEAD_KEY)]
         member, worker, failing, head = self._etcd.txn(then=keys, fast=True).reads
         dead: list[Entry] = []

@@ -12,10 +12,12 @@ from kestrel.cluster.config import HOST_PORTS, NODE_PORTS, Config
 from kestrel.cluster.errors import ConfigError
 from kestrel.cluster.etcd import Delete, Etcd, Get, connect
 from kestrel.cluster.etcd.connection import require_second_member
+from kestrel.cluster.etcd.diagnosis import last_slow_sync
 from kestrel.cluster.etcd.disk import EtcdDisk
 from kestrel.cluster.etcd.server import server_flags
 from kestrel.cluster.host import credentials, ray_launch
 from kestrel.cluster.host.layout import is_free
+from kestrel.cluster.host.ray_host import NO_WORKERS_SECONDS, barren_heads
 from kestrel.cluster.host.status import etcd_members, why_no_quorum
 from kestrel.cluster.host.supervisor import request_node
 from kestrel.cluster.membership import members_and_failing
@@ -26,6 +28,8 @@ from kestrel.runtime.member import Member
 _NO_QUORUM = "etcd has no quorum"
 #: How long the children of a process that was just killed may still hold its ports.
 _PORT_SECONDS = 10
+#: `up` waits for as long as the start gets on, or is seen to be slow. It allows this long for each step, and in all.
+_STEP_SECONDS, _START_SECONDS_MAX = 120, 900
 
 
 def _registries(config: Config) -> dict[str, ProcessRegistry]:
@@ -102,10 +106,12 @@ def _check_ports(config: Config) -> None:
 
 def _wait_until_ready(config: Config, registries: dict[str, ProcessRegistry], nodes: list[str]) -> None:
     etcd = connect(config, patience=0).across_restores()
-    deadline = time.monotonic() + 120 + len(config.nodes)
+    began = last_step = time.monotonic()
+    steps, barren = set(), 0
     while True:
         try:
             problem = _what_is_missing(config, etcd, registries, nodes)
+            barren = barren_heads(etcd) if problem else 0
         except UnavailableError:
             problem = _NO_QUORUM
         if not problem:
@@ -115,12 +121,23 @@ def _wait_until_ready(config: Config, registries: dict[str, ProcessRegistry], no
             require_second_member(config)
         for name in nodes:
             _raise_if_failed(registries[config.nodes[name].host], name)
-        if time.monotonic() > deadline:
+        now, step = time.monotonic(), (problem, barren, _slow_syncs(config))
+        if step not in steps:
+            steps.add(step)
+            last_step = now
+        patience = max(_STEP_SECONDS, 2 * NO_WORKERS_SECONDS * 2**barren)
+        if now > min(last_step + patience, began + _START_SECONDS_MAX) + len(config.nodes):
             problem = (problem == _NO_QUORUM and why_no_quorum(config)) or problem
             raise UnavailableError(
                 f"the cluster did not start, as {problem}: see {config.path.parent}/*/logs"
             )
         time.sleep(0.05 + len(nodes) / 1000)
+
+
+def _slow_syncs(config: Config) -> tuple[bytes, ...]:
+    """Changes whenever a member of etcd complains of its disk. It keeps no leader while syncs take seconds."""
+    logs = (ProcessRegistry(config, host.name).log_path("etcd") for host in config.control_hosts)
+    return tuple(map(last_slow_sync, logs))
 
 
 def _raise_if_failed(registry: ProcessRegistry, node: str) -> None:

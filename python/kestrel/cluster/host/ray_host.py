@@ -5,6 +5,7 @@ Ray holds nothing that matters, so a new head is simply a new Ray. Its *epoch* i
 
 from __future__ import annotations
 
+import contextlib
 import logging
 import sys
 import threading
@@ -22,6 +23,15 @@ log = logging.getLogger(__name__)
 #: A head that leaves every other host without a worker for this long is hung or cut off, and gives way.
 #: A large cluster adds its nodes' lease, since all its raylets must join first, and would again under the next head.
 NO_WORKERS_SECONDS = 45
+#: How many heads in a row have given way so. The machines may just be slow, so each has twice as long as the last.
+BARREN_HEADS = "ray/barren-heads"
+_DOUBLINGS_MAX = 3
+
+
+def barren_heads(etcd: Etcd) -> int:
+    """The count under `BARREN_HEADS`."""
+    entry = etcd.get(BARREN_HEADS, fast=True)
+    return min(entry.value, _DOUBLINGS_MAX) if entry else 0
 
 
 class RayHost:
@@ -33,6 +43,8 @@ class RayHost:
         ray_launch.require_version(registry.config)
         self._env = ray_launch.environment(registry)
         self._head = Mirror(etcd, HEAD_KEY)
+        #: Whether leases are so long that the control hosts need `pulse`.
+        self.has_pulse = etcd.lease_seconds_min > self._settings.lease_seconds
 
     def follow(self) -> None:
         """Runs one raylet, until it dies (as it does when Ray declares it dead) or its head is replaced."""
@@ -66,8 +78,8 @@ class RayHost:
             # The last candidates go first: they hold no etcd member, so losing one costs less.
             self._stop.wait(0.1 * self._registry.config.control_hosts[::-1].index(host))
         head = {"host": host.name, "address": self._settings.ray_address or f"{host.ip}:{host.head_port}"}
-        seconds = self._settings.lease_seconds
-        with Session(self._etcd, seconds, stretch_max=seconds) as session:
+        head["has_pulse"] = self.has_pulse
+        with Session(self._etcd, self._settings.lease_seconds) as session:
             if not (leadership := campaign(session, HEAD_KEY, head, self._stop)):
                 return
             log.info("this host is Ray's head, epoch %d", leadership.revision)
@@ -81,7 +93,7 @@ class RayHost:
         self._stop.wait(1)  # Lets another host try.
 
     def _run_head(self, leadership: Leadership, head: dict, membership: Membership) -> None:
-        servers = []
+        servers, barren = [], barren_heads(self._etcd)
         if not self._settings.ray_address:
             servers.append(ray_launch.start_head(self._registry, leadership.revision, self._env))
             record = Put(HEAD_KEY, {**head, "pid": servers[0].pid}, leadership.session.id)
@@ -101,9 +113,14 @@ class RayHost:
                 log.warning("this host no longer holds the key of Ray's head")
                 return
             ticks_without_workers = ticks_without_workers + 1 if self._lacks_workers(membership) else 0
-            if ticks_without_workers > 2 * (NO_WORKERS_SECONDS + self._etcd.lease_seconds_min):
+            if ticks_without_workers > 2 * (NO_WORKERS_SECONDS * 2**barren + self._etcd.lease_seconds_min):
                 log.warning("no other host has a worker: giving up the head of Ray")
+                self._etcd.txn([leadership.guard], [Put(BARREN_HEADS, barren + 1)], idempotent=True)
                 return
+            if barren and not ticks_without_workers and membership.members():
+                with contextlib.suppress(UnavailableError):
+                    self._etcd.delete(BARREN_HEADS)
+                    barren = 0
 
     def _is_deposed(self, leadership: Leadership) -> bool:
         """A lease can outlast its key. The mirror may lag, so only an answer through etcd's log counts."""

@@ -26,7 +26,7 @@ from kestrel.cluster.etcd import members as etcd_members
 from kestrel.cluster.etcd.compaction import Compactor
 from kestrel.cluster.etcd.connection import connect_to, require_second_member
 from kestrel.cluster.etcd.fence import Fence
-from kestrel.cluster.host import credentials, markers
+from kestrel.cluster.host import credentials, markers, pulse
 from kestrel.cluster.host.etcd_supervisor import EtcdSupervisor
 from kestrel.cluster.host.ray_host import RayHost
 from kestrel.cluster.names import last_address
@@ -44,6 +44,8 @@ TICK_SECONDS = 0.25
 #: A server that stays frozen for this many ticks, while the supervisor does not, is killed and so replaced.
 FROZEN_TICKS = 40
 RESTART_PAUSE_SECONDS = 2
+#: How long a new head of Ray waits for a busy etcd. The next would find it no less busy.
+BUSY_SECONDS = 60
 
 
 def this_host(config: Config) -> str:
@@ -127,7 +129,9 @@ class HostSupervisor:
             remedy = "correct /etc/hosts here, or give addresses as numbers"
             raise ConfigError(f"some hosts of {self._config.path} are on loopback and some are not: {remedy}")
         fence = Fence.of_host(self._config, registry.host.name)
-        ray = RayHost(registry, connect(self._config, fence=fence).across_restores(), stop)
+        etcd = connect(self._config, fence=fence).across_restores()
+        etcd.patience_while_busy = BUSY_SECONDS
+        ray = RayHost(registry, etcd, stop)
         routes, scale = {}, self._config.period_scale
         if registry.host in self._config.control_hosts:
             catalog = connect(self._config, patience=3, fence=fence).across_restores()
@@ -155,6 +159,10 @@ class HostSupervisor:
             else:
                 compactor = Compactor(self._config, catalog)
                 keep_running("compaction", compactor.step, stop, pause=2 * scale)
+            if ray.has_pulse:
+                keep_running(
+                    "pulse", lambda: pulse.keep(etcd, registry.host.name, settings.lease_seconds, stop), stop
+                )
             keep_running("head", ray.lead, stop)
         if not settings.ray_address:
             keep_running("raylet", ray.follow, stop)
