@@ -9,6 +9,7 @@ from pathlib import Path
 
 import pytest
 from kestrel.cluster.etcd import connect
+from kestrel.cluster.host.ray_host import BARREN_HEADS
 from kestrel.cluster.launcher import ActorLauncher
 from kestrel.cluster.processes import ProcessRegistry
 from kestrel.core.system import Process
@@ -237,3 +238,18 @@ def test_a_server_does_not_outlive_a_supervisor_that_died_before_recording_it(st
     finally:
         for child in unrecorded:
             child.kill()
+
+
+def test_heads_do_not_give_way_for_ever_to_workers_that_are_only_slow(start_cluster, tmp_path):
+    """A head's first wait is cut to two seconds, and each worker needs over four."""
+    (tmp_path / "sitecustomize.py").write_text(
+        "import sys, time\n"
+        "if 'default_worker.py' in ' '.join(sys.orig_argv[:3]): time.sleep(2)\n"
+        "if '--linger' in sys.orig_argv:\n"
+        "    from kestrel.cluster.host import ray_host\n"
+        "    ray_host.NO_WORKERS_SECONDS, ray_host._DOUBLINGS_MAX = 2, 6\n"
+    )
+    search_path = os.pathsep.join([str(tmp_path), *filter(None, [os.environ.get("PYTHONPATH")])])
+    cluster = start_cluster(2, env={"PYTHONPATH": search_path})
+    etcd = connect(cluster.config, patience=120)
+    cluster.wait_for(lambda _: not etcd.get(BARREN_HEADS))
