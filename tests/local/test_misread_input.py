@@ -299,9 +299,18 @@ def test_a_last_row_of_missing_values_is_not_passed_over():
         kestrel.knn(written("x,y\n1,2\n3,4\n,\n"))
 
 
-@pytest.mark.parametrize("cell", [r'"Pizza 12\""', '""  ', '"Via Roma, 12\n00184 Roma"'])
+@pytest.mark.parametrize("cell", [r'"Pizza 12\""', r'"TV 55\", black"', '""  ', '"Via Roma, 12\n00184 Roma"'])
 @pytest.mark.parametrize("every", [7, 100])
 def test_no_row_is_lost_below_a_cell_with_odd_quotes(tmp_path, cell, every):
     lines = [f"{row},{cell if row % every == 3 else 'Shop'},{row}.5" for row in range(50)]
     (path := tmp_path / "feed.csv").write_text("\n".join(["id,shop,x", *lines]))
     assert kestrel.knn(path, vector_column=["x"]).ids.tolist() == list(range(50))
+
+
+def test_an_index_of_a_matrix_ignores_no_name_of_a_column():
+    matrix = np.random.default_rng(0).random((30, 3), np.float32)
+    for queries in (None, matrix):
+        with pytest.raises(InputError, match="a matrix has no names"):
+            kestrel.Index(matrix, id_column=0).search(queries)
+    queries = pa.table({"txn": [77], "vector": [matrix[0]]})
+    assert kestrel.Index(matrix, id_column="txn").search(queries).ids.tolist() == [77]

@@ -317,6 +317,7 @@ mod tests {
             let mut stragglers = Stragglers::new(1, 1.0);
             for now in (0..=30).map(f64::from) {
                 let meters = Meters {
+                    node: String::new(),
                     cpu_seconds: 0.01 * now,
                     computing_seconds: now,
                     is_waiting: false,

@@ -5,6 +5,7 @@ import numbers
 import os
 from collections.abc import Callable, Iterator, Sequence
 from pathlib import Path
+from types import SimpleNamespace
 from typing import Any, NamedTuple, Self
 
 import numpy as np
@@ -20,7 +21,7 @@ from kestrel.core.result_format import require_same_dim
 from kestrel.errors import InputError
 from kestrel.io import inputs
 from kestrel.io.kept import joinable, types_of
-from kestrel.io.source import Source
+from kestrel.io.source import Source, refuse_unused_option
 from kestrel.results.id_arrays import type_holding
 from kestrel.results.neighbors import Neighbors
 from kestrel.results.pairs import Pairs
@@ -90,6 +91,7 @@ class Index:
         }
         with inputs.opened(points, ids, keep=keep, **reading) as source:
             self._build(Rows.of(source), {"reading": reading, "features": source.features}, threads)
+            self._settings |= {"unused_option": source.unused_option} if source.unused_option else {}
             source.points.check_unchanged()
 
     def _build(self, points: Rows, settings: dict[str, Any], threads: int | None) -> None:
@@ -260,9 +262,12 @@ class Index:
 
     @contextlib.contextmanager
     def _opened(self, queries: Any, ids: Any, keep: Any) -> Iterator[Rows]:
+        # Names of columns beside a matrix may be meant for the queries.
+        own = SimpleNamespace(unused_option=self._settings.get("unused_option"))
         if queries is None:
             if ids is not None or len(keep):
                 raise InputError("query_ids and keep are for queries; give some, or leave those out")
+            refuse_unused_option(own)
             yield Rows(None, self.ids, self.kept)
             return
         if isinstance(queries, numbers.Real):
@@ -272,6 +277,7 @@ class Index:
         # A column that the points keep is none of their features, and so none of the queries' either.
         others = () if self.kept is None else self.kept.column_names
         with inputs.opened(queries, ids, keep=keep, leave_out=others, **self._settings["reading"]) as source:
+            refuse_unused_option(own, source)
             yield self.queries_of(source)
             source.points.check_unchanged()
 

@@ -102,10 +102,13 @@ def _records(
             yield line
 
     read = partial(csv.reader, delimiter=separator, skipinitialspace=True, strict=True)
-    reader, number = read(noted()), skipped + 1
+    reader, number, width = read(noted()), skipped + 1, 0
     while True:
         try:
             row = next(reader, None)
+            # In Spark's `"TV 55\", black"`, a strict reader finds one cell too many, and no fault.
+            if row and len(row) > width > 0 and rf"\"{separator}" in taken[0]:
+                raise csv.Error
         except csv.Error:
             # The record is read again, and may then end sooner, so all the lines that it took go back.
             unread.extend(reversed(taken))
@@ -121,7 +124,7 @@ def _records(
             for places in _hidden_values(row, separator):
                 hidden.setdefault(places, (number, number + len(taken) - 1))
         yield number, row
-        number += len(taken)
+        number, width = number + len(taken), width or len(row)
         taken.clear()
 
 
