@@ -26,6 +26,7 @@ from kestrel.cluster.jobs.client import queue_writes
 from kestrel.cluster.jobs.commit import commit_writes, have_vanished, wait_at_the_gate
 from kestrel.cluster.jobs.early_check import EarlyCheck
 from kestrel.cluster.jobs.input_report import describe_input
+from kestrel.cluster.jobs.kept_copies import secure_kept_columns
 from kestrel.cluster.jobs.progress import Publisher
 from kestrel.cluster.jobs.repeated_keys import RepeatedKey, TurnEnded, refuse_repeated_keys
 from kestrel.cluster.membership import is_unchanged
@@ -373,8 +374,12 @@ class Execution:
             owner, result, files, report, request_bytes_max(self._context.config)
         )
         labels.store_label(self._detector.store, self._etcd, job.folder, writes)
-        holders_stay = list(map(is_unchanged, holders))
         _native.failpoint("commit.before")
+        try:
+            holders |= secure_kept_columns(self._context, store, snapshot)
+        except JobFailedError as error:
+            return self.fail(job, str(error), suspends=True)
+        holders_stay = list(map(is_unchanged, holders))
         # A catalog that begins after this finds the label, and so refuses the job's id.
         wait_at_the_gate(self._context)
         conditions = self._guards(job) + catalog.is_open(job.folder) + holders_stay + rule_stays
