@@ -90,8 +90,15 @@ fn operation((verb, key, prefix, text, number): Clause) -> PyResult<TxnOp> {
         "delete" => TxnOp::delete(key, prefix.then(|| DeleteOptions::new().with_prefix())),
         "get" => TxnOp::get(key, Some(get)),
         "keys" => TxnOp::get(key, Some(get.with_keys_only())),
+        "count" => TxnOp::get(key, Some(get.with_count_only())),
         _ => return Err(PyValueError::new_err(format!("{verb} is not an operation"))),
     })
+}
+
+/// For each read among these operations, whether it is a count. A count is answered as the value of one entry.
+fn which_reads_count(operations: &[Clause]) -> Vec<bool> {
+    let verbs = operations.iter().map(|operation| operation.0.as_str());
+    verbs.filter(|verb| !matches!(*verb, "put" | "delete")).map(|verb| verb == "count").collect()
 }
 
 fn all<T>(clauses: Vec<Clause>, convert: fn(Clause) -> PyResult<T>) -> PyResult<Vec<T>> {
@@ -173,6 +180,7 @@ impl EtcdClient {
         then: Vec<Clause>,
         otherwise: Vec<Clause>,
     ) -> PyResult<(bool, i64, u64, Vec<Vec<Entry>>)> {
+        let (counts_then, counts_otherwise) = (which_reads_count(&then), which_reads_count(&otherwise));
         let mut operations = vetoes(&mut when)?;
         let has_vetoes = !operations.is_empty();
         operations.extend(all(then, operation)?);
@@ -185,8 +193,12 @@ impl EtcdClient {
             }
         })?;
         let Some(reply) = reply else { return Ok((false, 0, 0, Vec::new())) };
+        let mut counts = if reply.succeeded() { counts_then } else { counts_otherwise }.into_iter();
         let reads = reply.op_responses().into_iter().filter_map(|response| match response {
-            TxnOpResponse::Get(found) => Some(found.kvs().iter().map(entry).collect()),
+            TxnOpResponse::Get(found) => Some(match counts.next() {
+                Some(true) => vec![(String::new(), found.count().to_string(), 0, 0, 0)],
+                _ => found.kvs().iter().map(entry).collect(),
+            }),
             _ => None,
         });
         let (revision, member) = reply.header().map_or((0, 0), |h| (h.revision(), h.member_id()));

@@ -18,7 +18,7 @@ from typing import Any, NamedTuple, Self, TypeVar
 
 from kestrel import _native
 from kestrel.cluster.errors import Garbled, Rejected, Restored, Unknown
-from kestrel.cluster.etcd import checksum, majority
+from kestrel.cluster.etcd import checksum, majority, parts
 from kestrel.cluster.etcd.fence import RESTORED, Fence, admits
 from kestrel.errors import AccessDeniedError, KestrelError, UnavailableError
 
@@ -31,6 +31,8 @@ PATIENCE_SECONDS = 10.0
 _ONE_MEMBER_SECONDS = 2.0
 #: The words of those faults which show that etcd is busy, and not absent.
 _SIGNS_OF_OVERLOAD = ("timed out", "leader changed", "too many requests", "seems overloaded")
+#: What a request needs for itself, and for each clause beside its key and its value.
+_REQUEST_BYTES, _CLAUSE_BYTES = 4096, 24
 #: Whoever finds that two members differ writes this key, and their hosts then compare them. See `corruption`.
 DISAGREEMENT = "etcd-disagreement"
 
@@ -109,7 +111,12 @@ def Get(key: str, prefix: bool = False, *, keys_only: bool = False) -> Clause:
     return Clause("keys" if keys_only else "get", key, prefix)
 
 
-READ_VERBS = ("get", "keys")
+def Count(prefix: str) -> Clause:
+    """Finds one entry, whose value is the number of keys under the prefix. etcd reads none of them."""
+    return Clause("count", prefix, True)
+
+
+READ_VERBS = ("get", "keys", "count")
 #: Old releases of etcd can answer a read from a paused leader's stale state. Deleting a key that never
 #: exists sends the transaction through the Raft log instead, and does not use up a revision.
 _THROUGH_THE_LOG = Delete("barrier")
@@ -156,6 +163,8 @@ class Etcd:
         self.blames_credential = False
         #: In a large cluster, shorter leases are lengthened to this.
         self.lease_seconds_min = 0
+        #: The largest request that etcd is known to take. See `parts`.
+        self.request_bytes_max = parts.DEFAULT_REQUEST_BYTES_MAX
         self._root = f"/kestrel/{cluster_id}/"
         self._generation: _Generation | None = _Generation()
         #: Gives a connection to each single server that `client` may ask. See `each_member`.
@@ -253,6 +262,16 @@ class Etcd:
         `when` may have a comparison for each of 3,000 nodes. Beyond 127, do not rely on `otherwise`.
         """
         assert all(clause.verb in READ_VERBS for clause in otherwise), "a fenced catalog would run it"
+        if largest := self._put_that_does_not_fit([*when, *then, *otherwise]):
+            pointer, pieces = parts.split(largest.key, checksum.appended(largest.key, largest.text))
+            for key, piece in pieces.items():
+                self.put(key, piece)
+            then = [largest._replace(text=str(pointer)) if clause == largest else clause for clause in then]
+            receipt, first = Put(parts.receipt(pointer.write, largest.key), True), next(iter(pieces))
+            outcome = self.txn([*when, Exists(first)], [*then, receipt], otherwise, idempotent=idempotent)
+            if not (outcome.succeeded or self.txn([Exists(first)]).succeeded):
+                raise Unknown(f"the write of {largest.key} took too long; try again")
+            return outcome
         if not (fence := self._fence):
             return self._send(when, then, otherwise, idempotent, fast)
         deadline, which = time.monotonic() + self.patience, Get(RESTORED, prefix=True)
@@ -282,6 +301,14 @@ class Etcd:
             self._generation.enter(seen)
         return outcome
 
+    def _put_that_does_not_fit(self, clauses: Sequence[Clause]) -> Clause | None:
+        """The largest put, if together they are too much for one request."""
+        sizes = (_CLAUSE_BYTES + len(self._root) + len(clause.key) + len(clause.text) for clause in clauses)
+        if sum(sizes) + _REQUEST_BYTES <= self.request_bytes_max:
+            return None
+        largest = max(clauses, key=lambda clause: len(clause.text))
+        return largest if len(largest.text) > _REQUEST_BYTES else None
+
     def _send(
         self,
         when: Sequence[Clause],
@@ -296,10 +323,10 @@ class Etcd:
         # etcd refuses to put a key twice, even with one value, as two parts of a transaction may ask it to.
         firsts = {clause: at for at, clause in reversed(list(enumerate(then))) if clause.verb == "put"}
         then = [clause for at, clause in enumerate(then) if firsts.get(clause, at) == at]
-        parts = [[self._raw(*clause) for clause in part] for part in (when, then, otherwise)]
+        branches = [[self._raw(*clause) for clause in part] for part in (when, then, otherwise)]
         if idempotent or reads_only:
-            return self.from_a_sound_member(lambda member: member._ask(parts, idempotent=True))
-        return self._ask(parts, idempotent=False)
+            return self.from_a_sound_member(lambda member: member._ask(branches, idempotent=True))
+        return self._ask(branches, idempotent=False)
 
     def _ask(self, parts: Sequence[Sequence[tuple]], idempotent: bool) -> Outcome:
         succeeded, revision, reads = self._reply(*parts, idempotent=idempotent)
@@ -368,7 +395,7 @@ class Etcd:
                     changes = [(deleted, self._entry(*raw)) for deleted, raw in watch.next(1.0)]
                     after_revision = changes[-1][1].modified if changes else after_revision
                     yield changes
-            except Garbled:
+            except (UnavailableError, AccessDeniedError):
                 return
             except _native.EtcdError as error:
                 if error.args[0] == "rejected" or not resumes:
@@ -415,9 +442,23 @@ class Etcd:
 
     def _entry(self, key: str, text: str, created: int, modified: int, lease: int) -> Entry:
         key = key[len(self._root) :]
+        if pointer := parts.Pointer.parse(text):
+            text = self._joined(key, pointer)
         if checksum.holds(key, text):
             with contextlib.suppress(ValueError):
                 return Entry(key, checksum.parsed(text) if text else None, created, modified, lease)
+        raise Garbled.of(repr(key))
+
+    def _joined(self, key: str, pointer: parts.Pointer) -> str:
+        """The text that a pointer stands for. The second try is for a member that lags behind the one that gave it."""
+        for fast in (True, False):
+            try:
+                found = self._send([], [Get(part) for part in pointer.keys(key)], [], True, fast).reads
+            except UnavailableError as error:  # The transaction that met the pointer may have written, too.
+                raise error if isinstance(error, Unknown) else Unknown(str(error)) from None
+            text = "".join(str(entry.value) for entries in found for entry in entries)
+            if parts.digest(key, text) == pointer.digest:
+                return text
         raise Garbled.of(repr(key))
 
 

@@ -15,13 +15,13 @@ from kestrel.cluster.errors import ConfigError, Unseconded
 from kestrel.cluster.etcd import majority
 from kestrel.cluster.etcd.client import PATIENCE_SECONDS, Etcd
 from kestrel.cluster.etcd.fence import Fence
+from kestrel.cluster.etcd.parts import DEFAULT_REQUEST_BYTES_MAX
 from kestrel.cluster.secrets import REISSUE
 from kestrel.errors import KestrelError, UnavailableError
 
 #: The largest request that the cluster's own etcd takes. A commit needs about 48 bytes for each file.
 OWN_REQUEST_BYTES_MAX = 8 << 20
-#: etcd's default, which is all that can be assumed of one that the user brings.
-OUTSIDE_REQUEST_BYTES_MAX = 3 << 19
+OUTSIDE_REQUEST_BYTES_MAX = DEFAULT_REQUEST_BYTES_MAX
 #: How long an address has to say which member it leads to.
 _FIND_SECONDS = 5.0
 #: How long a start waits for the user's own etcd, before it goes on without having counted the members.
@@ -173,4 +173,6 @@ def connect_urls(config: Config, urls: list[str], patience: float, fence: Fence 
         raise ConfigError(
             f"cannot use the certificates in {config.secrets.folder} ({error}): {REISSUE}"
         ) from None
-    return Etcd(client, config.settings.id, patience, fence).across_restores()
+    etcd = Etcd(client, config.settings.id, patience, fence)
+    etcd.request_bytes_max = OWN_REQUEST_BYTES_MAX
+    return etcd.across_restores()

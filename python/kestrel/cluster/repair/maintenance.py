@@ -7,7 +7,7 @@ import random
 import threading
 from collections.abc import Iterable, Iterator
 
-from kestrel.cluster.catalog import datasets, keys, suspension
+from kestrel.cluster.catalog import catalog, datasets, keys, suspension
 from kestrel.cluster.catalog.copies import CopyList, Overtaken
 from kestrel.cluster.catalog.manifest import DurableFile
 from kestrel.cluster.context import Context
@@ -23,6 +23,7 @@ from kestrel.cluster.repair.orphan_copies import OrphanRepair
 from kestrel.cluster.repair.repair import Absences, Repair
 from kestrel.cluster.repair.rescue import Rescue
 from kestrel.cluster.repair.scrub import Scrub
+from kestrel.cluster.repair.unused_parts import UnusedParts
 from kestrel.cluster.restore.labels import Labels
 from kestrel.core.background import keep_running
 from kestrel.errors import UnavailableError
@@ -53,7 +54,7 @@ def reconcile(context: Context) -> None:
     _one_at_a_time.release()
     etcd, node, disk = context.etcd, context.node.name, Disk(context.node.dir)
     holdings = Holdings(node)
-    manifests, copies = etcd.txn(then=[Get(keys.MANIFESTS, prefix=True), Get(keys.COPIES, prefix=True)]).reads
+    manifests, copies = catalog.read_many(etcd, [Get(keys.MANIFESTS, True), Get(keys.COPIES, True)]).reads
     holdings.load_manifests(manifests)
     holdings.load_copies(copies)
     listing = holdings.listing(disk)
@@ -142,7 +143,7 @@ class _Maintenance:
         self._loaded: dict[str, object] = {}
         #: Its items are durable files, and the paths of orphans' files.
         self._round: Scrub[Holding | str] = Scrub(context.node.dir, self._disk.oldest_file_age)
-        self._stuck = _Backoff()
+        self._stuck, self._unused_parts = _Backoff(), UnusedParts(context.etcd)
         #: The copyset as it last was, and the files that are still to be handed to its lighter nodes.
         self._copyset: list[Member] = []
         self._moves: Iterator[tuple[str, DurableFile, Member]] = iter(())
@@ -204,6 +205,7 @@ class _Maintenance:
         suspended = suspension.by_folder(self._mirrors[keys.SUSPENDED].entries().values())
         if node == min(members):
             eviction.evict_expired(self._context, suspended)
+            self._unused_parts.collect()
         with _passing_over("the eviction of suspended jobs"):
             eviction.evict_for_this_disk(self._context, suspended, self._disk, listing)
         unknown = []
