@@ -607,8 +607,9 @@ def campaign(
         (holder,) = seen.reads[0]
         if holder.lease == session.id:
             return Leadership(session, key, holder.created)
+        seconds = hold_back(holder.value)
         for changes in etcd.changes(key, seen.revision):
             if stop.is_set() or session.lost or any(gone and entry.key == key for gone, entry in changes):
                 break
-        stop.wait(hold_back(holder.value))
+        stop.wait(max(seconds, hold_back(holder.value)))
     return None
