@@ -33,17 +33,25 @@ fn check(seed: u64) {
     let is_huge = |shard: &Points| {
         (0..shard.ids.len()).flat_map(|row| shard.vector(row)).any(|value| value.abs() > 1e27)
     };
-    let lof = if shards.iter().any(is_huge) { Scoring::Combined } else { Scoring::Lof };
     let cluster = JobSpec {
         workers: pick(random, &[1, 2, 3, 8, 1000]),
         worker_memory_bytes: pick(random, &[4 << 20, 32 << 20, 1 << 32]),
         max_replication: pick(random, &[None, Some(1.0), Some(2.0)]),
         deadline_seconds: pick(random, &[None, None, Some(0.001)]),
         parts: pick(random, &[None, None, Some(4)]),
-        scores: pick(random, &[None, Some(Scoring::Combined), Some(lof)]),
+        scores: pick(random, &[None, Some(Scoring::Combined), Some(Scoring::Lof)]),
         ..spec(pick(random, &[1, 5, 20, 70]), pick(random, &[None, None, None, Some(40)]))
     };
-    let (whole, job) = (Job::run(shards.clone(), spec(cluster.k, Some(1))), Job::run(shards, cluster));
+    let whole = Job::run(shards.clone(), spec(cluster.k, Some(1)));
+    let job =
+        std::panic::catch_unwind(|| Job::run(shards.clone(), cluster.clone())).unwrap_or_else(|panic| {
+            let is_refusal = panic.downcast_ref::<String>().is_some_and(|why| why.contains("float32"));
+            assert!(
+                is_refusal && cluster.scores == Some(Scoring::Lof) && shards.iter().any(is_huge),
+                "seed {seed}"
+            );
+            Job::run(shards, JobSpec { scores: Some(Scoring::Combined), ..cluster })
+        });
     assert_eq!(job.digest(), whole.digest(), "seed {seed}");
     for &task in job.outcomes.keys().filter(|task| task.stage == Stage::Home) {
         let stored = [Kind::HomeRows, Kind::Settled];
