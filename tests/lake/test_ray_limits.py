@@ -193,6 +193,19 @@ def test_a_paused_keeper_is_given_up(sandbox, job, tmp_path):
     assert not (tmp_path / "out").exists()
 
 
+def test_the_only_worker_is_replaced_if_it_stays_paused(sandbox, job, tmp_path):
+    sandbox.hold("task.route.start")
+    driver = sandbox.popen(*job, "--workers", 1, "--wait", "45s")
+    sandbox.wait_until_held("task.route.start")
+    send(paused := sandbox.workers(), signal.SIGSTOP)
+    sandbox.release()
+    try:
+        finish(driver)
+    finally:
+        send(paused, signal.SIGKILL)
+    assert paused and (tmp_path / "out/_report.json").exists()
+
+
 def test_a_lost_head_ends_the_job_and_leaves_nothing(job, tmp_path):
     with Sandbox(tmp_path / "doomed", nodes=1) as sandbox:
         sandbox.hold_all("upload.before")

@@ -314,3 +314,8 @@ def test_an_index_of_a_matrix_ignores_no_name_of_a_column():
             kestrel.Index(matrix, id_column=0).search(queries)
     queries = pa.table({"txn": [77], "vector": [matrix[0]]})
     assert kestrel.Index(matrix, id_column="txn").search(queries).ids.tolist() == [77]
+
+
+def test_an_index_with_keys_takes_queries_with_a_feature_called_key():
+    rows = pa.table({"id": ["a", "b"], "key": [0.0, 5.0], "y": [1.0, 1.0]})
+    assert kestrel.Index(rows).search(rows, k=1).neighbors.tolist() == [[0], [1]]

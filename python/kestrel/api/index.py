@@ -275,7 +275,8 @@ class Index:
                 f"the queries are {queries}; for the points' own lists, give k or radius by name"
             )
         # A column that the points keep is none of their features, and so none of the queries' either.
-        others = () if self.kept is None else self.kept.column_names
+        kept = () if self.kept is None else self.kept.column_names
+        others = [name for name in kept if name not in self._settings["features"]]
         with inputs.opened(queries, ids, keep=keep, leave_out=others, **self._settings["reading"]) as source:
             refuse_unused_option(own, source)
             yield self.queries_of(source)

@@ -382,6 +382,8 @@ class _Run:
                         ):
                             return None
                         pool.dismiss(progress["released"])
+                        if progress["stalled"]:  # Ray takes over a minute to give up a paused worker.
+                            pool.dismiss(detector.missed_for(self.resources.wait_seconds / 3))
         match driver.ending:
             case {"do": "commit", "files": files}:
                 return files

@@ -179,7 +179,7 @@ class Pool:
             time.sleep(0.02)
 
     def dismiss(self, names: Iterable[str]) -> None:
-        """Ends these workers, which have handed over, so that Ray can finish draining their nodes."""
+        """Ends these workers, so that Ray can finish draining their nodes, or others can take their places."""
         for actor in filter(None, map(self._actors.get, names)):
             self._inbox.put(partial(ray.kill, actor))
 
