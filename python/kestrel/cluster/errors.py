@@ -29,7 +29,7 @@ class Garbled(Unknown):
     def of(cls, record: str) -> "Garbled":
         """`record` is its key, or else says what it is."""
         return cls(
-            f"etcd is damaged: its record {record} cannot be read. Try again in five minutes, "
+            f"etcd is damaged: its record {record} cannot be read. Try again in two minutes, "
             "by when a damaged member has been replaced; if this stays, restore etcd from a backup"
         )
 

@@ -179,7 +179,11 @@ class NodeProcess:
                 "copies": config.settings.copies,
                 "copy_racks": min(2, len({*proposal.racks.values()})),
             }
-            record |= {"spare_cores": self._spare_cores, "file": proposal.digest}
+            record |= {
+                "spare_cores": self._spare_cores,
+                "task_format": _native.TASK_FORMAT,
+                "file": proposal.digest,
+            }
             # The lease shows that this is still the catalog to which the node has reported its orphans.
             joins = [Put(NODES + node.name, record, context.session.id), Delete(keys.unheard(node.name))]
             same_era = (

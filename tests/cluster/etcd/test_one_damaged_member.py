@@ -282,6 +282,16 @@ def test_two_damaged_revisions_in_the_coordinators_member_are_outvoted(start_rig
     assert outcome(rig, held, host) == (150, 3)
 
 
+def test_a_job_commits_although_the_coordinators_member_has_lost_the_value_of_its_pin(start_rig):
+    """No checksum covers an empty value. The flipped bit is in the tag of that field of etcd's own record."""
+    rig, host, held = waiting_job(start_rig)
+    key = keys.pin("cards", "night")
+    high, low = divmod(rig.etcd.get(key).created, 128)
+    before = key.encode() + bytes([0x10, low | 128, high, 0x18, low | 128, high, 0x20, 1])
+    damage_record(rig, host, key, before + b"\x2a", before + b"\x3a")
+    assert outcome(rig, held, host) == (150, 3)
+
+
 def test_a_drop_and_a_purge_that_read_two_damaged_revisions_take_no_batch_from_a_job(start_rig):
     """The drop copies one of them to every member, so the job cannot run."""
     rig, host, held = waiting_job(start_rig)

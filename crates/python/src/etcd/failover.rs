@@ -16,7 +16,7 @@ use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant, UNIX_EPOCH};
 
 use etcd_client::{Client, ConnectOptions, Error, StatusResponse};
-use futures::future::select_ok;
+use futures::future::{join_all, select_ok};
 use tokio::time::{sleep, timeout};
 use tonic::Code;
 
@@ -46,6 +46,9 @@ const LAG_HALF_LIFE: Duration = Duration::from_secs(5);
 const SEARCH_PAUSE_MAX: Duration = Duration::from_secs(2);
 /// The lease for which these times were chosen. A large cluster has longer ones, and its clients ask less often.
 const USUAL_LEASE: Duration = Duration::from_secs(10);
+/// How long a member has to hash its database, and how long one that was outvoted is then avoided.
+const HASH_TIMEOUT: Duration = Duration::from_secs(30);
+const AVOID_FOR: Duration = Duration::from_secs(600);
 /// The key that a check reads. Whether it exists, or may be read, makes no difference.
 const CHECK_KEY: &str = "/kestrel/check";
 
@@ -100,7 +103,7 @@ enum Unfit {
     /// Nothing answers at its address, as on a spare control host.
     Absent,
     Silent,
-    /// It takes the credential, but follows no leader.
+    /// It takes the credential, but follows no leader, or is avoided.
     Leaderless,
     /// It refuses the client's credential, or the client refuses its certificate.
     Untrusted,
@@ -180,6 +183,16 @@ impl Lag {
     }
 }
 
+/// What one member makes of its keys, from its last compaction on.
+#[derive(Clone, Copy)]
+struct Hash {
+    member: usize,
+    /// Two addresses may lead to one member.
+    id: u64,
+    since: i64,
+    value: u32,
+}
+
 /// Searches for a route that have failed one after another.
 struct Outage {
     /// When the first of them ended, and the last.
@@ -200,6 +213,8 @@ pub struct Members {
     /// Held during a check of the member in use. Keeps when the last one began.
     checked: Arc<tokio::sync::Mutex<Option<Instant>>>,
     lag: Lag,
+    /// The id of the member that was last outvoted, and when.
+    outvoted: Mutex<Option<(u64, Instant)>>,
     /// How much longer than usual the member in use may go without a probe or a check, while no request waits.
     leisure: Mutex<Duration>,
     /// The id of the etcd cluster that last answered a probe. A restore from a backup changes it.
@@ -219,6 +234,7 @@ impl Members {
             search: None.into(),
             checked: Arc::default(),
             lag: Lag::default(),
+            outvoted: None.into(),
             leisure: leisure_within(lease).into(),
             cluster_id: 0.into(),
         }
@@ -286,6 +302,9 @@ impl Members {
     async fn probe(&self, member: usize) -> Result<Route, (Unfit, String)> {
         let url = &self.urls[member];
         match self.status(member, STATUS_TIMEOUT + (4 * self.lag.get()).max(self.leisure() / 4)).await {
+            Some(Ok(status)) if status.header().is_some_and(|header| self.avoids(header.member_id())) => {
+                Err((Unfit::Leaderless, format!("{url} differs from the other members")))
+            }
             Some(Ok(status)) if status.leader() != 0 && !status.is_learner() => {
                 self.cluster_id.store(status.header().map_or(0, |h| h.cluster_id()), Ordering::Relaxed);
                 Ok(Route { member, term: status.raft_term() })
@@ -294,6 +313,45 @@ impl Members {
             Some(Err(error)) => Err(Unfit::of(url, error)),
             None => Err((Unfit::Silent, self.unready(url, "is silent"))),
         }
+    }
+
+    fn avoids(&self, id: u64) -> bool {
+        self.outvoted.lock().unwrap().is_some_and(|(odd, since)| odd == id && since.elapsed() < AVOID_FOR)
+    }
+
+    /// Leaves the member in use if two others have the same database, and it has another. Returns whether it did.
+    pub async fn leave_if_outvoted(&self) -> bool {
+        let used = self.current.lock().unwrap().0.member;
+        let Some((id, witness)) = self.witness_against(used).await else { return false };
+        let Ok(route) = self.probe(witness).await else { return false };
+        // After any search, which would put the member back.
+        let _search = self.search.lock().await;
+        *self.outvoted.lock().unwrap() = Some((id, Instant::now()));
+        *self.current.lock().unwrap() = (route, Some(Instant::now()));
+        true
+    }
+
+    /// The id of `suspect`, and one of two other members whose hashes agree with each other and not with its own.
+    async fn witness_against(&self, suspect: usize) -> Option<(u64, usize)> {
+        let revision_of = |member| async move {
+            let read = async { self.client(member).await?.get(CHECK_KEY, None).await };
+            Some((member, timeout(self.request_timeout(), read).await.ok()?.ok()?.header()?.revision()))
+        };
+        let reached: Vec<_> =
+            join_all((0..self.urls.len()).map(revision_of)).await.into_iter().flatten().collect();
+        let revision = reached.iter().map(|&(_, revision)| revision).min().filter(|_| reached.len() > 2)?;
+        let hash_of = |&(member, _)| async move {
+            let ask = async { self.client(member).await?.hash_kv(revision).await };
+            let reply = timeout(HASH_TIMEOUT, ask).await.ok()?.ok()?;
+            let id = reply.header()?.member_id();
+            Some(Hash { member, id, since: reply.compact_version(), value: reply.hash() })
+        };
+        let mut hashes: Vec<_> = join_all(reached.iter().map(hash_of)).await.into_iter().flatten().collect();
+        let own = *hashes.iter().find(|hash| hash.member == suspect)?;
+        hashes.retain(|hash| hash.since == own.since && hash.value != own.value);
+        let is_seconded =
+            |hash: &&Hash| hashes.iter().any(|other| other.id != hash.id && other.value == hash.value);
+        hashes.iter().find(is_seconded).map(|witness| (own.id, witness.member))
     }
 
     fn recent_route(&self, fresh: Duration) -> Option<Route> {

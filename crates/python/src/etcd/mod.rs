@@ -255,6 +255,11 @@ impl EtcdClient {
         })
     }
 
+    /// Has the members hash their databases, and leaves the one in use if it is the odd one out.
+    fn leave_if_outvoted(&self, py: Python<'_>) -> bool {
+        block_on(py, self.connections(py).leave_if_outvoted())
+    }
+
     /// The revision of the member in use, and the bytes of its database that are not free.
     fn usage(&self, py: Python<'_>) -> PyResult<(i64, i64)> {
         let status = self.send(py, |mut client| async move { client.status().await })?;

@@ -35,8 +35,8 @@ log = logging.getLogger(__name__)
 #: Where a host supervisor serves `answer`.
 FILL_PATH = "/etcd-fill"
 #: Between two comparisons that agree. There is also one whenever a member has started, left, returned or been replaced,
-#: and whenever a client has found that two members differ.
-_PERIOD_SECONDS = 120
+#: and whenever a client has found that two members differ. It leaves time to replace a member within two minutes.
+_PERIOD_SECONDS = 80
 #: Between two looks at who answers, and after a comparison that differed or failed.
 _RETRY_SECONDS = 10
 #: How long members that differ go on answering, while they wait for a host that could decide between them.

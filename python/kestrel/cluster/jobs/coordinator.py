@@ -13,11 +13,12 @@ import os
 import threading
 from functools import partial
 
+from kestrel import _native
 from kestrel.cluster.actors import Workers
 from kestrel.cluster.catalog import records
 from kestrel.cluster.catalog.records import COORDINATOR, FORECASTS, JOBS, Job
 from kestrel.cluster.context import Context
-from kestrel.cluster.errors import Garbled, Rejected
+from kestrel.cluster.errors import Garbled, Inconsistent, Rejected
 from kestrel.cluster.etcd import Entry, Leadership, Mirror, campaign
 from kestrel.cluster.jobs.execution import Execution
 from kestrel.cluster.jobs.reach import Missing, Reach
@@ -44,7 +45,7 @@ def serve(context: Context) -> None:
     if context.node.host not in [host.name for host in context.config.control_hosts]:
         context.stop.wait()
         return
-    candidate = {"node": context.node.name, "pid": os.getpid()}
+    candidate = {"node": context.node.name, "pid": os.getpid(), "task_format": _native.TASK_FORMAT}
     elected = threading.Event()
     mates = {node.name for node in context.config.nodes_on(context.node.host)}
 
@@ -65,7 +66,9 @@ def serve(context: Context) -> None:
         threading.Thread(target=stand_by, args=(context, reach, elected), name="standby", daemon=True).start()
     try:
         context.stop.wait(handicap)
-        leadership = campaign(context.session, COORDINATOR, candidate, context.stop, hold_back)
+        leadership = campaign(
+            context.session, COORDINATOR, candidate, context.stop, hold_back, _mixes_releases
+        )
     finally:
         elected.set()
     if leadership:
@@ -76,6 +79,11 @@ def serve(context: Context) -> None:
             with contextlib.suppress(UnavailableError):  # Then its next campaign finds the key its own.
                 leadership.resign()
         context.stop.wait(_HALF_CONNECTED_SECONDS if is_half_connected else _HOLD_BACK_SECONDS)
+
+
+def _mixes_releases(holder: dict) -> bool:
+    """Whether that coordinator would send tasks to upgraded workers, and fail its job once they had refused enough."""
+    return "task_format" not in holder
 
 
 class _Coordinator:
@@ -146,7 +154,10 @@ class _Coordinator:
         try:
             self._execution.run_job(job, self._is_over)
         except Exception as error:
-            if isinstance(error, UnavailableError) and not isinstance(error, Garbled):
+            is_passing = isinstance(error, UnavailableError) and not isinstance(error, Garbled)
+            # A damaged member can cause any failure, since no checksum shows that a record is missing.
+            is_suspect = not is_passing or isinstance(error, Inconsistent)
+            if (is_suspect and self._context.etcd.leave_damaged_member()) or is_passing:
                 log.warning("job %s waits for etcd: %s", job.id, error)
                 return
             # The next turn would end the same way, and the job would never end.

@@ -5,6 +5,7 @@ from __future__ import annotations
 import time
 from collections.abc import Callable, Collection
 
+from kestrel import _native
 from kestrel.cluster.context import Context
 from kestrel.cluster.etcd import Entry, Get
 from kestrel.cluster.etcd.members import DESIRED_MEMBERS
@@ -89,4 +90,7 @@ def spared(context: Context, nodes: Collection[LiveNode]) -> set[str]:
     by_host = {
         member.host: member.name for member, _ in nodes if member.host in hosts and not member.spare_cores
     }
-    return set((by_host | {context.node.host: context.node.name}).values())
+    busy = set((by_host | {context.node.host: context.node.name}).values())
+    # Early in an upgrade, they may be all that run the coordinator's release.
+    peers = {member.name for member, _ in nodes if member.task_format == _native.TASK_FORMAT}
+    return busy if peers - busy else set()
