@@ -42,3 +42,6 @@ Ingests whose rows have keys or no ids each compare that no other batch was adde
 Before etcd had a second voter, every waiting node asked it four times a second. [A later entry](../designs/one-core-control-hosts.md) takes up that and the census.
 
 **Later,** 400 machines of one core [started, ingested and ran a job](../measurements/four-hundred-machines.md#the-second-400) with this design.
+
+**Waiting hosts, tried again.** Five control hosts and a busy loop shared one core, and 396 stand-ins waited as nodes do. `etcd found` had three voters after 45 s, and all had joined after 79 s. So that now costs only time.
+In a first trial the control hosts' own processes had about a hundredth of the core each, and no node had a worker after two minutes.
