@@ -8,7 +8,7 @@
 
 **Fix.** The racks are a function of the files that running nodes use, and of nothing earlier. See [the design](../designs/topology.md).
 
-**What did not work.** Three rounds of better guesses. In the first draft of this fix, a node announced that two racks were needed if the record said so as it joined, which would have outlasted a return to one rack.
+**What did not work.** Three rounds of better guesses. In the first draft of this fix, a node announced that two racks were needed if the record said so as it joined, which would have outlasted a return to one rack. An independent check then found that a stopped host's wrong file kept its say, since files were dropped only as a node joined. The control hosts now drop them as nodes leave.
 
 **Test.** `test_a_host_is_in_no_rack_while_the_files_disagree` and the random test after it, in `tests/cluster/host/test_topology.py`.
 

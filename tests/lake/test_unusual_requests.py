@@ -1,6 +1,7 @@
 """Sound but unusual requests to one process."""
 
 import os
+import signal
 import subprocess
 import sys
 
@@ -30,6 +31,18 @@ def test_outliers_prints_a_letter_that_the_locale_lacks(tmp_path):
     )
     require_success(start("knn", feed, tmp_path / "out", "--scores", "--keep=shop"))
     require_success(start("outliers", tmp_path / "out", LC_ALL="C", PYTHONUTF8="0", PYTHONCOERCECLOCALE="0"))
+
+
+def test_a_list_is_whole_though_its_unbuffered_writer_is_paused(tmp_path):
+    pq.write_table(Rig.points(3000), feed := tmp_path / "feed.parquet")
+    require_success(start("knn", feed, tmp_path / "out", "--scores"))
+    command = [sys.executable, "-u", "-m", "kestrel", "outliers", tmp_path / "out", "--top=3000"]
+    with subprocess.Popen(command, stdout=subprocess.PIPE) as writer:
+        head = writer.stdout.read(10_000)
+        writer.send_signal(signal.SIGSTOP)
+        os.waitpid(writer.pid, os.WUNTRACED)
+        writer.send_signal(signal.SIGCONT)
+        assert (head + writer.stdout.read()).count(b"\n") == 3001
 
 
 def test_scikit_learns_spectral_methods_can_take_a_radius_graph():

@@ -114,7 +114,7 @@ def _lines(state: dict):
         yield f"        part of {owner} is on no host that is up"
     if count := len(state["orphans"]):
         yield f"        {count:,} folder{'s' * (count > 1)} unknown to the catalog, set aside: see `kestrel orphans`"
-    if len(state["racks"]) > 1:
+    if len(state["racks"]) > 1 or any(host["has_old_rack"] for host in state["hosts"]):
         yield from _rack_lines(state)
     if (age := state["oldest_scrub_seconds"]) is not None:
         oldest = next(node["name"] for node in nodes if node["scrub_age_seconds"] == age)

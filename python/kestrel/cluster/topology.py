@@ -66,7 +66,7 @@ class Topology:
     copies: int = 2
     #: Rises whenever `copies` or `files` change. It is no revision, since a restore sets those back.
     version: int = 0
-    #: By digest, the racks of each file that was in use when a node last joined.
+    #: By digest, the racks of each file that a running node uses.
     files: Mapping[str, Racks] = field(default_factory=dict)
 
     @staticmethod

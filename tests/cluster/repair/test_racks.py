@@ -197,3 +197,17 @@ def test_a_job_and_an_ingest_meet_the_rule_that_holds_when_they_end(start_rig):
     assert ingest.communicate() and ingest.returncode == 0
     folder = rig.client.run("cards", "night", k=3).record.folder
     assert {len(nodes) for each in (folder, "batch-other") for nodes in rig.listed(each).values()} == {3}
+
+
+def test_a_wrong_file_has_no_say_once_its_host_is_gone(start_rig):
+    rig = start_rig(4, 4, "--racks=2", lease_seconds=4)
+    racks = lambda: {member.rack for member in membership.members(rig.etcd).values()}
+    right = racks()
+    hosts = {name: replace(host, rack=min(right)) for name, host in rig.config.hosts.items()}
+    replace(rig.config, hosts=hosts).save()
+    restart(rig, "node3")
+    rig.until(lambda: racks() == {min(right), ""})
+    rig.config.save()
+    destroy(rig.config, "host3")
+    rig.until(lambda: racks() == right)
+    rig.client.ingest("cards", rig.points(10))

@@ -70,7 +70,8 @@ class Enrolment:
         mirror, digest = context.membership, Proposal.of(self._config).digest
         if self._known.files.keys() - {digest}:
             self.enrol(context.etcd)  # The last nodes with another file may have restarted together.
-        seen = self._known
+        seen, members = self._known, None
+        is_on_a_control_host = self._config.hosts[self._node.host] in self._config.control_hosts
 
         def has_news(_: object) -> bool:
             return mirror.topology() is not seen
@@ -80,6 +81,9 @@ class Enrolment:
                 seen = mirror.topology()
                 if seen != self._known or not seen.has_heard(digest):
                     self.enrol(context.etcd, offers_file=not seen.has_heard(digest))
+            elif len(seen.files) > 1 and is_on_a_control_host and mirror.members() is not members:
+                members = mirror.members()  # The last node with some file may have left.
+                self.enrol(context.etcd)
 
     def has_joined_before(self) -> bool:
         """Whether the node's folder shows that it is this cluster's, and no disk that another has used."""
