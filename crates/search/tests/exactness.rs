@@ -435,18 +435,18 @@ fn a_query_whose_offset_from_the_centre_overflows_still_finds_its_neighbour() {
 #[test]
 fn outliers_at_any_distance_find_their_neighbours() {
     let mut random = Random(7);
-    for (rows, dim) in [(5000, 3), (5000, 24), (200, 4096)] {
+    for (rows, dim, k) in [(5000, 3, 5), (5000, 24, 5), (200, 4096, 5), (5000, 7, 301)] {
         let indexes = indexes(&Shape::Noise.points(&mut random, rows, dim));
         let mut queries = Shape::Noise.points(&mut random, 80, dim).coords;
         for (number, query) in queries.chunks_mut(dim).enumerate() {
             let scale = 10f32.powf(number as f32 / 4.0);
             query.iter_mut().for_each(|x| *x = scale * if number % 2 == 0 { *x } else { 1.0 + 0.1 * *x });
         }
-        let nearest = |query| brute_force(indexes[0].1.points(), query, None, f64::INFINITY, 5);
+        let nearest = |query| brute_force(indexes[0].1.points(), query, None, f64::INFINITY, k);
         let expected: Vec<Row> = queries.par_chunks(dim).map(nearest).collect();
-        for limits in [vec![f64::INFINITY; 80], expected.iter().map(|row| row[4].0).collect()] {
+        for limits in [vec![f64::INFINITY; 80], expected.iter().map(|row| row[k - 1].0).collect()] {
             for (kernel, index) in &indexes {
-                let lists = index.neighbours_of(&queries, &limits, 5, &|| false).unwrap();
+                let lists = index.neighbours_of(&queries, &limits, k, &|| false).unwrap();
                 assert_rows(index, &lists, &expected, &(dim, kernel));
             }
         }

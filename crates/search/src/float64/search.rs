@@ -15,6 +15,9 @@ const WIDENING: usize = 4;
 const TREE_DIM_MAX: usize = 6;
 /// In more dimensions, rows go to the tree after this many widenings.
 const WIDENINGS_MAX: u32 = 4;
+/// A search takes time with the square of its width, and the tree at worst measures every coordinate of every point.
+/// So a row goes to the tree once that square would be over this many times the number of coordinates.
+const SQUARED_WIDTH_PER_COORDINATE_MAX: usize = 4;
 /// So few blurred queries do not repay an index of their own.
 const TREE_QUERIES_MAX: usize = 128;
 /// Each new rounding resolves some twenty bits more, and only contrived data needs many.
@@ -155,6 +158,7 @@ impl<'a> Search<'a> {
     fn retry(&mut self, rounded: &Rounded, leaders: &[u32], mut failed: Vec<Open>, depth: u32) -> Option<()> {
         let is_low = self.queries.dim <= TREE_DIM_MAX;
         let (mut blurred, mut width) = (Vec::new(), first_width(self.lists.k));
+        let width_max = (SQUARED_WIDTH_PER_COORDINATE_MAX * leaders.len() * self.queries.dim).isqrt();
         for _ in 0..if is_low { 1 } else { WIDENINGS_MAX } {
             let mut tied = Vec::new();
             for query in failed {
@@ -166,7 +170,7 @@ impl<'a> Search<'a> {
                 cure.push(query);
             }
             width = (width * WIDENING).min(leaders.len() + 1);
-            failed = self.attempt(rounded, &tied, width)?;
+            failed = if width <= width_max { self.attempt(rounded, &tied, width)? } else { tied };
         }
         self.for_tree.extend(failed);
         if is_low || depth == ROUNDINGS_MAX {

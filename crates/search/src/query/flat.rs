@@ -36,6 +36,8 @@ const GROUP: usize = TILES * LANES;
 const ROWS: usize = 6;
 /// The keys of a group and a *span* of so many points stay in the second cache.
 const SPAN: usize = 2048;
+/// A group keeps at most so many pairs from all its spans, since each further span tests them again. Ties are never ruled out.
+const KEPT_PAIRS_MAX: usize = GROUP * SPAN / 4;
 /// The centre is the mean of about so many points.
 const CENTRE_SAMPLE: usize = 32;
 /// Below this squared norm, no sum overflows.
@@ -166,7 +168,7 @@ impl<'a> Flat<'a> {
             });
             all.pairs.extend(more.pairs);
             all.pairs.retain(|&(query, _, key)| key <= limits[query as usize]);
-            Some(all)
+            (all.pairs.len() <= KEPT_PAIRS_MAX).then_some(all)
         };
         let seen = (0..self.norms.len()).into_par_iter().step_by(SPAN).map(look).try_reduce_with(merge)??;
         let mut rows = Vec::from_iter((0..group.len).map(|_| Vec::with_capacity(2 * self.keep)));

@@ -281,6 +281,7 @@ impl<'a> Worker<'a> {
                     &mut seeker
                 )
             );
+            vectorised!(simd, shortlists.merge_far_uppers(simd, query as usize));
         }
         if !probes.near.is_empty() {
             scanner.scan(simd, patch.tiles(simd, search.points), probes, shortlists);

@@ -23,6 +23,8 @@ use crate::simd::{
 const ROOM: usize = LANES + 8;
 /// If no query of a tile has more finds left than this, inserting them one by one is quicker than merging eight.
 const FINDS_ABSORBED_SINGLY: i32 = 2;
+/// A merge moves up to `keep` upper bounds, so a far query's finds wait until that is at most this many moves for each.
+const FAR_MOVES_PER_FIND: usize = 8;
 
 pub(super) struct Shortlists<'a> {
     points: Matrix<'a>,
@@ -35,6 +37,8 @@ pub(super) struct Shortlists<'a> {
     /// For each tile of queries, their smallest upper bounds in ascending order, in `depth` blocks.
     uppers: Vec<Eight>,
     depth: usize,
+    /// The upper bounds that the far query in hand has found, and that are not yet in `uppers`.
+    far_uppers: Vec<f32>,
     /// For each query, `places` entries in no order, then as many values: the bits of a lower bound
     /// for the first `absorbed`, and a squared distance in steps for the rest of `lengths`.
     candidates: Vec<Ints>,
@@ -90,6 +94,7 @@ impl<'a> Shortlists<'a> {
             reaches: Vec::new(),
             uppers: Vec::new(),
             depth: 0,
+            far_uppers: Vec::new(),
             candidates: Vec::new(),
             places: 0,
             lengths: Vec::new(),
@@ -310,25 +315,49 @@ impl<'a> Shortlists<'a> {
                 std::array::from_fn(|index| entries[index.min(entries.len() - 1)] & !REPEATED);
             let squared = self.points.squared_distances(simd, vector, &rows);
             let (reach, limit) = (lane(&self.reaches, query), self.queries[query].1);
-            let (mut found, mut within) = ([simd.splat(f32::INFINITY); 3], 0);
+            let (mut found, mut lowers, mut within) = (Ints::default(), Floats::default(), 0);
             for (index, (&entry, squared)) in entries.iter().zip(squared).enumerate() {
                 let least = frame.least_squared(squared);
                 if (least, self.ids[rows[index] as usize]) <= limit && bounds(least)[0] <= reach {
-                    [found[0].0[index], found[1].0[index]] = [bounds(least)[0], bounds(squared)[1]];
-                    (found[2].0[index], within) = (f32::from_bits(entry), within | 1 << index);
+                    (found.0[index], lowers.0[index]) = (entry as i32, bounds(least)[0]);
+                    within |= 1 << index;
+                    self.far_uppers.push(bounds(squared)[1]);
                 }
             }
             if within != 0 {
-                let [lowers, uppers, entries] = found;
-                self.inbox().add(simd, query, within, entries.as_ints(), lowers.as_ints());
-                let mut columns = [simd.splat(f32::INFINITY); 8];
-                for (column, upper) in columns.iter_mut().zip(uppers.0) {
-                    *column = simd.select(1 << (query % LANES), simd.splat(upper), *column);
+                self.inbox().add(simd, query, within, found, lowers.as_ints());
+                if self.far_uppers.len() * FAR_MOVES_PER_FIND >= self.keep {
+                    self.merge_far_uppers(simd, query);
                 }
-                self.shrink(simd, query / LANES, columns);
                 self.close(simd, query / LANES);
             }
         }
+    }
+
+    /// Merges the waiting upper bounds of a far query into its smallest ones, from the greatest down, and shrinks its reach.
+    #[inline(always)]
+    pub fn merge_far_uppers<S: Simd>(&mut self, simd: S, query: usize) {
+        if self.far_uppers.is_empty() {
+            return;
+        }
+        let (tile, lane) = (query / LANES, query % LANES);
+        let uppers = self.uppers[tile * self.depth..][..self.depth].as_flattened_mut();
+        self.far_uppers.sort_unstable_by(f32::total_cmp);
+        let mut unmoved = uppers.len();
+        while let Some(&new) = self.far_uppers.last() {
+            let greatest = if unmoved > 0 && uppers[unmoved - 1].0[lane] > new {
+                unmoved -= 1;
+                uppers[unmoved].0[lane]
+            } else {
+                self.far_uppers.pop();
+                new
+            };
+            if let Some(place) = uppers.get_mut(unmoved + self.far_uppers.len()) {
+                place.0[lane] = greatest;
+            }
+        }
+        let reaches = uppers[self.keep - 1];
+        self.bound(simd, tile, reaches);
     }
 
     /// The entries that are within the query's reach once every patch has been visited. Queries are taken in order, so that
@@ -355,7 +384,7 @@ impl<'a> Shortlists<'a> {
     }
 }
 
-/// A query on its way through a patch that is too far off for its frame.
+/// A query on its way through a patch that is too far off for its frame. [`Shortlists::merge_far_uppers`] must follow it.
 pub(super) struct FarQuery<'a, 'b> {
     pub shortlists: &'b mut Shortlists<'a>,
     pub query: usize,
