@@ -6,6 +6,7 @@
 mod budget;
 mod files;
 mod matrices;
+mod pages;
 mod scratch;
 mod unplanned;
 

@@ -2,19 +2,23 @@
 
 use std::collections::BTreeMap;
 use std::fs::DirBuilder;
-use std::ops::RangeBounds;
+use std::ops::{Range, RangeBounds};
 use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
-use std::sync::{Arc, Mutex, OnceLock};
+use std::sync::{Arc, Mutex, OnceLock, RwLock};
 
 use arrow_array::RecordBatch;
 use kestrel_store::{ErrorKind, Folder, Name, StoreError, section_bytes};
 use kestrel_task::{FileId, Graph, Input, Kind, Result, SetAside, TaskError, TaskId};
 
+use super::pages;
+
 pub(super) struct Scratch {
     files: Mutex<BTreeMap<Kind, BTreeMap<u32, Arc<File>>>>,
     free_bytes: AtomicU64,
+    /// The size in a store of a packed block of each length.
+    block_sizes: RwLock<BTreeMap<usize, u64>>,
     path: PathBuf,
     /// Made for the first file that does not fit.
     disk: OnceLock<kestrel_store::Result<Folder>>,
@@ -22,15 +26,29 @@ pub(super) struct Scratch {
 
 pub(super) struct File {
     pub id: FileId,
-    /// Each section's key, ascending, and its size in a store.
-    sizes: Vec<(u32, u64)>,
+    /// The first and last of each run of consecutive keys that were written, ascending.
+    key_runs: Vec<[u32; 2]>,
+    /// The sections as they are kept, ascending by key.
+    entries: Vec<Entry>,
     /// `None` if the file is on disk.
     batches: Option<Vec<RecordBatch>>,
 }
 
+struct Entry {
+    key: u32,
+    /// Its size in a store. `None` for one of the [`pages`], whose blocks each count by themselves.
+    bytes: Option<u64>,
+}
+
 impl File {
-    fn sections(&self, key: u32) -> std::ops::Range<usize> {
-        self.sizes.partition_point(|size| size.0 < key)..self.sizes.partition_point(|size| size.0 <= key)
+    fn has(&self, key: u32) -> bool {
+        self.key_runs.get(self.key_runs.partition_point(|run| run[1] < key)).is_some_and(|run| run[0] <= key)
+    }
+
+    /// The entries that hold a key which the file has.
+    fn entries_of(&self, key: u32) -> Range<usize> {
+        let end = self.entries.partition_point(|entry| entry.key <= key);
+        self.entries.partition_point(|entry| entry.key < self.entries[end - 1].key)..end
     }
 
     fn name(&self) -> Name {
@@ -44,18 +62,30 @@ fn memory_bytes<'a>(batches: impl IntoIterator<Item = &'a RecordBatch>) -> u64 {
 
 impl Scratch {
     pub fn new(folder: &Path, memory_bytes: u64) -> Self {
-        let (files, disk) = Default::default();
-        Self { files, free_bytes: memory_bytes.into(), path: folder.join("_scratch"), disk }
+        let (files, block_sizes, disk) = Default::default();
+        Self { files, block_sizes, free_bytes: memory_bytes.into(), path: folder.join("_scratch"), disk }
     }
 
     /// Returns the size that the file has in a store, wherever it is kept.
     pub fn put(&self, id: FileId, sections: Vec<(u32, RecordBatch)>) -> Result<u64> {
         assert!(sections.is_sorted_by_key(|section| section.0), "the keys of {id} must ascend");
-        let size = |(key, batch): &(u32, RecordBatch)| Ok((*key, section_bytes(batch)?));
-        let sizes = sections.iter().map(size).collect::<kestrel_store::Result<_>>();
-        let mut file = File { id, sizes: sizes.map_err(|error| self.explain(&error))?, batches: None };
-        let bytes = file.sizes.iter().map(|size| size.1).sum();
+        let runs = sections.chunk_by(|a, b| b.0 - a.0 <= 1);
+        let key_runs = runs.map(|run| [run[0].0, run[run.len() - 1].0]).collect();
+        let packed = pages::pack(&sections);
+        let entry = |packed: &pages::Packed| {
+            let bytes = (!packed.is_page).then(|| self.stored_size(&packed.batch)).transpose()?;
+            Ok(Entry { key: packed.key, bytes })
+        };
+        let entries = packed.iter().map(entry).collect::<Result<_>>()?;
+        let mut file = File { id, key_runs, entries, batches: None };
+        let mut bytes = file.entries.iter().filter_map(|entry| entry.bytes).sum();
+        for (key, batch) in sections {
+            if file.entries[file.entries_of(key).start].bytes.is_none() {
+                bytes += self.block_size(&batch)?;
+            }
+        }
 
+        let sections = Vec::from_iter(packed.into_iter().map(|packed| (packed.key, packed.batch)));
         let needed = memory_bytes(sections.iter().map(|section| &section.1));
         if self.free_bytes.fetch_update(Relaxed, Relaxed, |free| free.checked_sub(needed)).is_ok() {
             file.batches = Some(sections.into_iter().map(|section| section.1).collect());
@@ -73,7 +103,7 @@ impl Scratch {
             return Vec::new();
         };
         let is_read = |file: &&Arc<File>| match input {
-            Input::Shuffle(_) => !file.sections(task.index).is_empty(),
+            Input::Shuffle(_) => file.has(task.index),
             Input::Earlier(_) => false,
             _ => true,
         };
@@ -84,13 +114,35 @@ impl Scratch {
 
     /// The batches under `key`, and their size in a store.
     pub fn read(&self, file: &File, key: u32) -> Result<(Vec<RecordBatch>, u64)> {
-        let sections = file.sections(key);
+        if !file.has(key) {
+            return Ok((Vec::new(), 0));
+        }
+        let places = file.entries_of(key);
+        let entries = &file.entries[places.clone()];
         let batches = match &file.batches {
-            Some(batches) => batches[sections.clone()].to_vec(),
-            None if sections.is_empty() => Vec::new(),
-            None => self.on_disk(|disk| disk.read_sections(&file.name(), key))?.batches,
+            Some(batches) => batches[places].to_vec(),
+            None => self.on_disk(|disk| disk.read_sections(&file.name(), entries[0].key))?.batches,
         };
-        Ok((batches, file.sizes[sections].iter().map(|size| size.1).sum()))
+        if let Some(bytes) = entries.iter().map(|entry| entry.bytes).sum() {
+            return Ok((batches, bytes));
+        }
+        let block = batches.first().and_then(|page| pages::find(page, key));
+        let block = block.ok_or_else(|| TaskError::Malformed(format!("page of {}", file.id)))?;
+        self.block_size(&block).map(|bytes| (vec![block], bytes))
+    }
+
+    fn stored_size(&self, batch: &RecordBatch) -> Result<u64> {
+        section_bytes(batch).map_err(|error| self.explain(&error))
+    }
+
+    /// The same for a block, whose size depends only on its length. Each length is measured once, since that encodes the block.
+    fn block_size(&self, block: &RecordBatch) -> Result<u64> {
+        if let Some(&bytes) = self.block_sizes.read().unwrap().get(&block.num_rows()) {
+            return Ok(bytes);
+        }
+        let bytes = self.stored_size(block)?;
+        self.block_sizes.write().unwrap().insert(block.num_rows(), bytes);
+        Ok(bytes)
     }
 
     pub fn set_aside(&self, bytes: &[u8]) -> Result<SetAside<'_>> {
@@ -132,5 +184,53 @@ impl Drop for Scratch {
     fn drop(&mut self) {
         // It may never have been made. Readers skip its name in any case.
         let _ = std::fs::remove_dir_all(&self.path);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use arrow_array::{ArrayRef, UInt8Array};
+
+    use super::*;
+
+    fn block(key: u32, length: usize) -> (u32, RecordBatch) {
+        let bytes = UInt8Array::from_iter_values((0..length).map(|at| (at as u32 ^ key) as u8));
+        (key, RecordBatch::try_from_iter([("block", Arc::new(bytes) as ArrayRef)]).unwrap())
+    }
+
+    /// Checks what each key gives back and is counted as, in memory and on disk. Returns the number of the file's entries.
+    fn round_trip(sections: &[(u32, RecordBatch)]) -> usize {
+        let size = |sections: &[(u32, RecordBatch)]| -> u64 {
+            sections.iter().map(|section| section_bytes(&section.1).unwrap()).sum()
+        };
+        let entries = [u64::MAX, 0].map(|memory_bytes| {
+            let folder = tempfile::tempdir().unwrap();
+            let (scratch, id) =
+                (Scratch::new(folder.path(), memory_bytes), FileId { kind: Kind::LightCopy, index: 0 });
+            assert_eq!(scratch.put(id, sections.to_vec()).unwrap(), size(sections));
+            let file = Arc::clone(&scratch.files.lock().unwrap()[&id.kind][&0]);
+            assert_eq!(file.batches.is_none(), memory_bytes == 0);
+            for key in (0..3010).chain([u32::MAX]) {
+                let written = Vec::from_iter(sections.iter().filter(|section| section.0 == key).cloned());
+                let batches = Vec::from_iter(written.iter().map(|section| section.1.clone()));
+                assert_eq!(scratch.read(&file, key).unwrap(), (batches, size(&written)), "key {key}");
+            }
+            file.entries.len() + file.key_runs.len()
+        });
+        entries[0].max(entries[1])
+    }
+
+    #[test]
+    fn a_small_block_for_each_of_3000_regions_takes_few_entries() {
+        assert!(round_trip(&Vec::from_iter((0..3000).map(|key| block(key, key as usize % 40)))) < 20);
+    }
+
+    #[test]
+    fn blocks_of_any_size_come_back_with_gaps_and_repeats_among_their_keys() {
+        let lengths = [0, 1, 7, 300, 4088, 4088, 8184, 8185, 20_000, 5, 64, 65, 2];
+        let keys =
+            (1..400).filter(|key| key % 7 != 0).flat_map(|key| vec![key; 1 + usize::from(key % 11 == 0)]);
+        let sections = keys.chain([u32::MAX]).zip(lengths.into_iter().cycle());
+        round_trip(&Vec::from_iter(sections.map(|(key, length)| block(key, length))));
     }
 }
