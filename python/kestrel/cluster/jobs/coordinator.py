@@ -61,9 +61,7 @@ def serve(context: Context) -> None:
             return handicap + _HALF_CONNECTED_SECONDS
         return handicap + (_HOLD_BACK_SECONDS if former["node"] in mates else 0.0)
 
-    # One for each control host is enough.
-    if context.node == context.config.nodes_on(context.node.host)[0]:
-        threading.Thread(target=stand_by, args=(context, reach, elected), name="standby", daemon=True).start()
+    threading.Thread(target=stand_by, args=(context, reach, elected), name="standby", daemon=True).start()
     try:
         context.stop.wait(handicap)
         leadership = campaign(

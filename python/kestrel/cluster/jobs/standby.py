@@ -31,6 +31,9 @@ def stand_by(context: Context, reach: Reach, done: threading.Event) -> None:
     control_nodes = [config.nodes_on(host.name)[:1] for host in config.control_hosts]
     others = [node for nodes in control_nodes for node in nodes if node.host != context.node.host]
 
+    # Each node must know whether to hold back in the next election, but one of each host is enough to unseat.
+    may_unseat = context.node == config.nodes_on(context.node.host)[0]
+
     def answers(nodes: list) -> list[bool]:
         return store.ping([(node.name, node.endpoint) for node in nodes], _SILENCE_SECONDS)
 
@@ -49,9 +52,9 @@ def stand_by(context: Context, reach: Reach, done: threading.Event) -> None:
             ):
                 continue
             with contextlib.suppress(UnavailableError):
-                if is_silent(name):
+                if may_unseat and is_silent(name):
                     log.warning("unseating %s, which does not answer", name)
-                elif reach.is_better(holder, entries.get(MISSED)):
+                elif reach.is_better(holder, entries.get(MISSED)) and may_unseat:
                     log.warning("unseating %s, which is cut off from nodes that answer here", name)
                 else:
                     continue
