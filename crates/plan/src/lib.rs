@@ -28,7 +28,10 @@ pub use costs::width;
 pub use estimate::density::Lists;
 pub use estimate::survey::{can_plan_within, sample_rows_max};
 use estimate::{density, probes, survey};
-pub use tuning::{SEARCHED_RADII, SKETCH_ERROR_MAX, SUPPORT_RADIUS_QUANTILE};
+pub use tuning::{
+    PROFILE_SAMPLE_MIN, SEARCHED_RADII, SKETCH_ERROR_MAX, SUPPORT_RADIUS_QUANTILE, SUPPORT_RADIUS_STRETCH,
+    profile_stride,
+};
 
 /// How fast the job's workers are, in cores that have ample memory. Zero if they cannot plan it.
 pub fn effective_cores(spec: &JobSpec) -> f64 {

@@ -28,6 +28,8 @@ pub fn rows_at_a_time(dim: usize) -> usize {
 
 /// A job has one probe for this many points, which keeps what the scan returns to 2% of the input.
 pub const POINTS_PER_PROBE: usize = 2048;
+/// And at least this many for each region, from which its borders are counted. That binds only where the regions are fixed.
+pub const PROBES_PER_REGION_MIN: usize = 4;
 /// The fewest probes, where the sample has them to spare.
 pub const PROBES_MIN: usize = 256;
 /// The most probes. They count a job's sketches with a standard error of 1 to 3% (`journal/designs/forecast.md`).
@@ -121,13 +123,21 @@ pub const PRIOR_PROBES: f64 = 12.0;
 pub const COUNTED_PRIOR_PROBES: f64 = 300.0;
 /// The support radii that the forecast tries, in typical radii of their borders.
 pub const SUPPORT_RADII: [f32; 8] = [0.8, 1.0, 1.15, 1.3, 1.5, 1.75, 2.1, 2.6];
-/// And the depths, as shares of the support radius.
+/// A probe whose radius is over this many typical ones is taken to travel for all its pairs, if its ball is unusually wide.
+pub const ONE_WAY_RADIUS_MIN: f32 = 1.75;
+/// The depths that the forecast tries, as shares of the support radius.
 pub const SUPPORT_DEPTHS: [f32; 6] = [0.2, 0.28, 0.34, 0.4, 0.45, 0.5];
 /// The sketches of a real job, over those of its probes under their one best rule. Real rules are chosen from small
 /// samples and for balance, but may have longer support radii.
 pub const SKETCHES_OVER_POOLED: f64 = 0.99;
 /// The probes that are encoded to learn the bytes of each pass.
-pub const ENCODED_PROBES: usize = 256;
+pub const ENCODED_PROBES: usize = 384;
+/// The sampled rows that are measured against a probe whose ball reaches beyond its list, at home and again abroad.
+pub const MEASURED_ROWS_MAX: usize = 4096;
+/// The i-th arrival of a Poisson process comes at about i less this, on a logarithmic average.
+pub const POISSON_LAG: f64 = 0.46;
+/// A probe this far out in the scan's frame may have clamped coordinates, or neighbours that do. Its list is then false.
+pub const SCANNED_LENGTH_MAX: f64 = 1e11;
 /// What a lent core adds to a busy node, as a share of what it would do for its own. An estimate.
 pub const LENT_CORE_SHARE: f64 = 0.8;
 /// The busiest worker's time over the mean, at most, when idle workers can steal parts. A target, not a measurement.
@@ -146,6 +156,20 @@ pub const SKETCH_ERROR_USUAL: f64 = 0.09;
 pub const SKETCH_TREE_SHARE: f64 = 0.95;
 /// The longest support radius follows this quantile of the radii near its border. At 0.9 the exchange sends 4% more.
 pub const SUPPORT_RADIUS_QUANTILE: f64 = 0.97;
+/// The longest support radius that is tried, as a multiple of the [`SUPPORT_RADIUS_QUANTILE`] of the radii.
+/// A point with a longer radius crosses every border that its ball touches.
+pub const SUPPORT_RADIUS_STRETCH: f64 = 1.3;
+/// Profiles are drawn from one point in this many. One in 8 chose no better rules.
+const PROFILE_STRIDE: usize = 32;
+/// But from at least this many of a region's points, if it has them.
+pub const PROFILE_SAMPLE_MIN: usize = 256;
+/// And from at most this many, which keeps their search to about a fiftieth of a large region's.
+const PROFILE_SAMPLE_MAX: usize = 16_384;
+
+/// In a region of `count` points, one position in this many is sampled for the profiles.
+pub fn profile_stride(count: usize) -> usize {
+    count.div_ceil((count / PROFILE_STRIDE).clamp(PROFILE_SAMPLE_MIN, PROFILE_SAMPLE_MAX)).max(1)
+}
 
 // Choosing a plan.
 
@@ -184,6 +208,10 @@ pub const LOST_HOSTS_SHARE: f64 = 0.02;
 pub const REBUILT_REGION_COPIES: f64 = 5.0;
 /// The error of a forecast's bytes at borders that more probes would not cure, as a share of them (`journal/designs/forecast.md`).
 pub const BORDER_BYTES_ERROR: f64 = 0.04;
+/// An undisturbed job must keep to its limit even if its forecast errs by this many standard errors, and independently by this share
+/// of all its bytes. No job that was measured erred by much more (`journal/measurements/forecast-sweep.md`).
+pub const WORST_STANDARD_ERRORS: f64 = 3.0;
+pub const WORST_BYTES_ERROR: f64 = 0.1;
 /// From this many nodes on, one is worth leaving without a region, if each is a host (`journal/designs/stealing.md`).
 pub const SPARE_NODE_WORKERS_MIN: u32 = 32;
 /// Bytes are spent on speed only up to this share of the limit. The rest is for spare copies and lost hosts.
@@ -216,7 +244,11 @@ pub const FILL: f64 = 0.8;
 pub const FILL_MAX: f64 = 0.85;
 /// A radius that has shrunk by rough distances is this much longer than the true one: a level, and a refined sketch's error.
 pub const SHRUNKEN_RADIUS_RATIO: f64 = 1.02;
-/// Up to this many times k points lie within that radius, in 32 dimensions or fewer. More than that are a dense group.
+/// A radius travels as a code, which is about this much longer.
+pub const CODED_RADIUS_RATIO: f64 = 1.003;
+/// A first sketch survives where a region has a point within about this many of its radii.
+pub const SURVIVING_RADIUS_RATIO: f64 = 1.08;
+/// Up to this many times k points lie within a shrunken radius, in 32 dimensions or fewer. More than that are a dense group.
 pub const USUAL_NEAR_TIES: f64 = 2.0;
 /// A point whose list ends among ties is found in reverse about this many times k by each segment that sends it support.
 pub const REVERSE_PAIRS_PER_SENDER: f64 = 3.0;
@@ -242,6 +274,22 @@ pub const SKETCH_BYTES_PER_NEIGHBOUR: f64 = 28.0;
 pub const PAIRS_PRIOR_PROBES: f64 = 16.0;
 /// The standard errors by which a region's sampled size is raised before it is compared with memory.
 pub const SIZE_STANDARD_ERRORS: f64 = 2.0;
+
+/// The further probes among the rows of low contrast (`journal/designs/forecast-on-spoilt-data.md`).
+pub mod strata {
+    /// The most probes that are added. Each may be compared with every point in the scan.
+    pub const ADDED_PROBES_MAX: usize = 128;
+    /// They are shared equally among so many strata, whose sizes grow geometrically. All the rows of the first are probes.
+    pub const COUNT: usize = 4;
+    /// The share of the rows that those strata hold together.
+    pub const LOW_CONTRAST_SHARE: f64 = 0.125;
+    /// The most sampled rows whose contrast is measured.
+    pub const ROWS_MAX: usize = 1 << 16;
+    /// It is measured among so many rows.
+    pub const REFERENCE_ROWS: usize = 256;
+    /// As the ratio of the distances at these two ranks. The first few may be other outliers.
+    pub const CONTRAST_RANKS: [usize; 2] = [4, 16];
+}
 
 /// The search for clusters with empty space between them. A row is *snug* if it is much nearer to its seed than to the next.
 pub mod gaps {
@@ -364,19 +412,23 @@ pub mod shares {
 
 /// The bytes of the exchange's small fields, read from its files. The codec itself is asked about coordinates.
 pub mod bytes {
-    /// The framing and the headers of one block.
+    /// The framing and the headers of one block between regions, except of the first pass.
+    pub const LATER_BLOCK: f64 = 200.0;
+    /// Those of any other block.
     pub const BLOCK: f64 = 300.0;
     /// The check of one scattered id: its fingerprint, less a bit for each doubling of the shards; and its share of the
     /// collisions, as they are told and as they are settled.
     pub const ID_CHECK: [f64; 3] = [0.9, 0.04, 0.13];
     /// Of profiles, for each sketch, if every point were sampled for them.
     pub const PROFILED: f64 = 8.0;
-    /// The most points that a region samples for its profiles.
-    pub const PROFILED_POINTS_MAX: f64 = 32_768.0;
+    /// One point of one profile.
+    pub const PROFILE_POINT: f64 = 3.0;
     /// The largest profile.
     pub const PROFILE_MAX: f64 = 3072.0;
     /// One coordinate of a sketch, for a probe that has too few listed points to encode.
     pub const SKETCHED_COORDINATE: f64 = 0.42;
+    /// The same of an outlier, which shares neither its grid nor its leading bits with many others.
+    pub const LONE_SKETCHED_COORDINATE: f64 = 0.7;
     /// A sketch's error and radius.
     pub const BESIDE_SKETCH: f64 = 1.08;
     /// The flag that tells whether a sketch survived.
@@ -393,11 +445,17 @@ pub mod bytes {
     pub const ROUNDED_ANSWER: f64 = 3.2;
     /// The same with a float64 distance.
     pub const EXACT_ANSWER: f64 = 7.4;
+    /// All of an answer whose distance equals the one before it. Such answers name the same few ids again and again.
+    pub const EQUAL_ANSWER: f64 = 2.0;
     /// The request for the exact distance of an answer that ties, and the reply.
     pub const TIE: [f64; 2] = [0.3, 8.0];
     /// Of the scores' fingerprints, k-distances and sightings, for each neighbour in another region.
     pub const SCORING: [f64; 3] = [0.28, 0.21, 0.03];
-    /// The same of the second copy that a cluster stores of those neighbours' owners.
+    /// Of the Local Outlier Factor's k-distances and reachabilities, for each other region that lists a point.
+    pub const LOF: [f64; 2] = [4.5, 4.7];
+    /// The share that each doubling of the segments adds to those, since every segment asks for itself.
+    pub const LOF_PER_SEGMENT_DOUBLING: f64 = 0.4;
+    /// As [`SCORING`], of the second copy that a cluster stores of those neighbours' owners.
     pub const OWNER: f64 = 0.14;
 }
 

@@ -421,13 +421,9 @@ impl Metrics {
         self.first_successes.range(tasks).map(|(_, cost)| cost)
     }
 
-    /// The limit on replication that the job is warned of. Fixed regions waive it if their plan passes it, or the job is tiny.
+    /// The limit on replication that the job is warned of.
     pub(crate) fn limit(&self) -> Option<f64> {
-        let was_planned_under = |limit: &f64| {
-            self.spec.input_bytes() as f64 > WARNED_BYTES_MIN
-                && self.plan.as_ref().is_some_and(|plan| plan.chosen.replication <= *limit)
-        };
-        self.spec.max_replication.filter(|limit| self.spec.regions.is_none() || was_planned_under(limit))
+        self.spec.max_replication
     }
 
     /// The limit, if this much replication breaks it. The plan of a job with queries makes no such promise.

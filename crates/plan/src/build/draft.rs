@@ -115,7 +115,7 @@ fn sum(values: &[f64], rows: &[u32]) -> f64 {
 fn level_clouds(density: &DensityModel, cuts: &[CloudCut], seconds: &mut [f64]) {
     let points = |row: u32| density.sample[row as usize].points;
     for CloudCut { rows, .. } in cuts {
-        let probes = (rows.len() * density.probes.len()) as f64 / density.sample.len() as f64;
+        let probes = (rows.len() * density.survey.random_probes) as f64 / density.sample.len() as f64;
         let trust = PROBE_TRUST_MAX * probes / (probes + HALF_TRUSTED_PROBES);
         let each = sum(seconds, rows) / rows.iter().copied().map(points).sum::<f64>();
         for &row in rows {

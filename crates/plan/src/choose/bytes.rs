@@ -2,11 +2,11 @@
 
 use std::collections::BTreeMap;
 
-use kestrel_task::{Exchange, JobSpec, Kind, Layout};
+use kestrel_task::{Exchange, JobSpec, Kind, Layout, Scoring};
 
 use super::count::{Counted, SentPoint};
 use crate::estimate::density::DensityModel;
-use crate::tuning::{SKETCHES_OVER_POOLED, bytes, shares};
+use crate::tuning::{SKETCHES_OVER_POOLED, bytes, profile_stride, shares};
 
 /// A plan's probes, and the sizes that its bytes are reckoned from.
 pub struct ByteModel<'a> {
@@ -35,8 +35,7 @@ pub struct Bytes {
 impl ByteModel<'_> {
     /// Some quantity of the probes, scaled up to all the job's points.
     pub fn total(&self, quantity: impl Fn(&Counted) -> f64) -> f64 {
-        self.counted.iter().map(quantity).sum::<f64>() * self.spec.points as f64
-            / self.counted.len().max(1) as f64
+        self.counted.iter().map(|probe| probe.share * quantity(probe)).sum::<f64>() * self.spec.points as f64
     }
 
     /// How many points cross borders in the first pass.
@@ -51,36 +50,39 @@ impl ByteModel<'_> {
 
     /// The forecast for a layout. `packed` is the bytes of one packed vector.
     pub fn bytes(&self, layout: Layout, packed: f64) -> Bytes {
-        let (each, probes) = (self.probe_bytes(layout, packed), self.counted.len().max(1) as f64);
+        let (each, points) = (self.probe_bytes(layout, packed), self.spec.points as f64);
         let (mut kinds, mut sums) = (BTreeMap::<Kind, f64>::new(), Vec::new());
         for probe in &self.counted {
-            let scaled =
-                each(probe).into_iter().map(|(kind, bytes)| (kind, bytes * self.spec.points as f64 / probes));
-            sums.push(
-                scaled
-                    .inspect(|&(kind, bytes)| *kinds.entry(kind).or_default() += bytes)
-                    .map(|kind| kind.1)
-                    .sum(),
-            );
+            let own = each(probe);
+            own.iter()
+                .for_each(|&(kind, bytes)| *kinds.entry(kind).or_default() += bytes * probe.share * points);
+            sums.push((probe.share, points * own.iter().map(|kind| kind.1).sum::<f64>()));
         }
-        let mean = sums.iter().sum::<f64>() / probes;
-        let error = sums.iter().map(|sum| (sum - mean) * (sum - mean)).sum::<f64>().sqrt();
+        let mean: f64 = kinds.values().sum();
+        let deviations = sums.iter().map(|(share, sum)| share * (sum - mean));
+        let error = deviations.map(|deviation| deviation * deviation).sum::<f64>().sqrt();
 
         // Sketches cross many borders at which none has a candidate.
         let (touched, borders) = (self.borders(|probe| &probe.touched), self.borders(|probe| &probe.holders));
         let segments = f64::from(layout.segments);
         for (kind, bytes) in &mut kinds {
             let blocks = match kind {
-                Kind::Profiles => borders,
+                Kind::Profiles => touched,
                 Kind::Owners => self.regions * segments,
                 Kind::Support => touched * segments,
-                Kind::Requests | Kind::Fingerprints | Kind::KDistances | Kind::Sightings => {
-                    borders * segments * segments
-                }
+                Kind::Requests
+                | Kind::Fingerprints
+                | Kind::KDistances
+                | Kind::Sightings
+                | Kind::Reachabilities => borders * segments * segments,
+                // No block is empty, and most data has few ties.
+                Kind::Ties => (*bytes / bytes::TIE[0]).min(borders * segments),
+                Kind::TieBreaks => (*bytes / bytes::TIE[1]).min(borders * segments),
                 _ => borders * segments,
             };
             let most = if *kind == Kind::Profiles { bytes::PROFILE_MAX * blocks } else { f64::INFINITY };
-            *bytes = bytes.min(most) + bytes::BLOCK * blocks;
+            let header = if *kind == Kind::Support { bytes::BLOCK } else { bytes::LATER_BLOCK };
+            *bytes = bytes.min(most) + header * blocks;
         }
         let crossing = kinds.values().sum();
         kinds.extend(self.routed_bytes(layout, packed));
@@ -128,22 +130,44 @@ impl ByteModel<'_> {
         let (SentPoint { pass_bytes: [sketch, refinement, details], one_way }, id) =
             (self.sent_point, self.id_bytes());
         let answer = shares::NEW_IDS * (id + libm::log2(layout.segments.into()) / 8.0);
-        let profiled = bytes::PROFILED
-            * (bytes::PROFILED_POINTS_MAX * self.regions / self.density.points()).min(1.0 / 32.0);
-        let has_scores = self.spec.scores.is_some();
-        move |&Counted { neighbours, within_radius, sketches, is_unsupported, exact_ties, .. }| {
+        let stride = profile_stride((self.density.points() / self.regions.max(1.0)) as usize) as f64;
+        let askers = 1.0 + bytes::LOF_PER_SEGMENT_DOUBLING * libm::log2(layout.segments.into());
+        let (has_scores, k) = (self.spec.scores.is_some(), self.spec.list_length() as f64);
+        move |&Counted {
+                  neighbours,
+                  within_radius,
+                  wide,
+                  sketches,
+                  profiles,
+                  is_unsupported,
+                  exact_ties,
+                  ..
+              }| {
             let share = |[base, slope]: [f64; 2]| if is_unsupported { 1.0 } else { base + slope * one_way };
-            let estimates = share([shares::ESTIMATES, 0.0]) * within_radius.points.max(exact_ties);
+            let estimates = share([shares::ESTIMATES, 0.0])
+                * within_radius.points.min(k * within_radius.regions).max(exact_ties);
             let sketches = SKETCHES_OVER_POOLED * sketches;
-            let mut kinds = vec![(Kind::Profiles, profiled * sketches)];
+            let profiled = (bytes::PROFILED * sketches).max(bytes::PROFILE_POINT * profiles);
+            let mut kinds = vec![(Kind::Profiles, profiled / stride)];
+            let answered = |usual: f64, each: f64, wide: f64, tie_share: f64| {
+                let priced = |all: f64, equal: f64| equal * bytes::EQUAL_ANSWER + (all - equal) * each;
+                priced(usual, usual.min(shares::ESTIMATES * exact_ties)).max(priced(wide, tie_share * wide))
+            };
             if layout.exchange == Exchange::Direct {
+                let each = answer + bytes::EXACT_ANSWER;
                 kinds.extend([
                     (Kind::Support, sketches * (packed + id + bytes::BESIDE_SKETCH)),
-                    (Kind::Answers, estimates * (answer + bytes::EXACT_ANSWER)),
+                    (Kind::Answers, answered(estimates, each, wide.rough.points, wide.exact_tie_share)),
                 ]);
             } else {
-                let survivors = share(shares::SURVIVORS) * within_radius.regions;
-                let whole = share(shares::WHOLE) * neighbours.regions;
+                let survivors = (share(shares::SURVIVORS) * within_radius.regions).max(wide.survivors);
+                let whole = (share(shares::WHOLE) * neighbours.regions).max(wide.shrunken.regions);
+                let (answers, each) = (
+                    share(shares::ANSWERS) * neighbours.points.max(exact_ties),
+                    answer + bytes::ROUNDED_ANSWER,
+                );
+                let tied =
+                    (share(shares::ANSWERS) * exact_ties).max(wide.rounded_tie_share * wide.shrunken.points);
                 kinds.extend([
                     (Kind::Support, sketches * (sketch + bytes::BESIDE_SKETCH)),
                     // A cluster stores these twice.
@@ -152,23 +176,26 @@ impl ByteModel<'_> {
                         sketches * bytes::SURVIVAL * if self.spec.workers > 1 { 2.0 } else { 1.0 },
                     ),
                     (Kind::Refinements, survivors * (refinement + bytes::BESIDE_REFINEMENT)),
-                    (Kind::Estimates, estimates * bytes::ESTIMATE),
+                    (Kind::Estimates, estimates.max(wide.rough.points) * bytes::ESTIMATE),
                     (Kind::Requests, whole * bytes::REQUEST),
                     (Kind::Details, whole * (details + shares::WANTED * id + bytes::BESIDE_DETAILS)),
-                    (
-                        Kind::Answers,
-                        share(shares::ANSWERS)
-                            * neighbours.points.max(exact_ties)
-                            * (answer + bytes::ROUNDED_ANSWER),
-                    ),
+                    (Kind::Answers, answered(answers, each, wide.shrunken.points, wide.rounded_tie_share)),
                 ]);
-                let ties =
-                    [Kind::Ties, Kind::TieBreaks].into_iter().zip(bytes::TIE).filter(|_| exact_ties > 0.0);
-                kinds.extend(ties.map(|(kind, each)| (kind, share(shares::ANSWERS) * exact_ties * each)));
+                let ties = [Kind::Ties, Kind::TieBreaks].into_iter().zip(bytes::TIE).filter(|_| tied > 0.0);
+                kinds.extend(ties.map(|(kind, each)| (kind, tied * each)));
             }
-            let scoring =
-                [Kind::Fingerprints, Kind::KDistances, Kind::Sightings].into_iter().zip(bytes::SCORING);
-            kinds.extend(scoring.filter(|_| has_scores).map(|(kind, each)| (kind, each * neighbours.points)));
+            if let Some(scoring) = self.spec.scores {
+                let [fingerprints, k_distances, sightings] =
+                    bytes::SCORING.map(|each| each * neighbours.points);
+                kinds.extend([(Kind::Fingerprints, fingerprints), (Kind::Sightings, sightings)]);
+                if scoring == Scoring::Lof {
+                    // About as many regions list a point as hold its neighbours.
+                    let told = bytes::LOF.map(|each| each * askers * neighbours.regions);
+                    kinds.extend([Kind::KDistances, Kind::Reachabilities].into_iter().zip(told));
+                } else {
+                    kinds.push((Kind::KDistances, k_distances));
+                }
+            }
             if has_scores && self.spec.workers > 1 {
                 kinds.push((Kind::Owners, bytes::OWNER * neighbours.points));
             }

@@ -11,26 +11,34 @@ use kestrel_search::{Cancelled, Points};
 use kestrel_task::JobSpec;
 use rayon::prelude::*;
 
+use super::beyond::{Seen, holders_within, radius_holding, sampled_beyond, tie_share, told_within};
 use crate::costs::RemoteWork;
 use crate::estimate::density::DensityModel;
 use crate::estimate::probes::{scan_stride, scanned_k};
+use crate::stats::median;
 use crate::tuning::*;
 
 /// What one probe would do.
 #[derive(Clone, Default)]
 pub struct Counted {
+    /// The share of the job's points that it stands for.
+    pub share: f64,
     /// Its region.
     pub home: u32,
     /// Its search work in other regions.
     pub remote: RemoteWork,
     /// The borders that it crosses in the first pass.
     pub sketches: f64,
+    /// The profiles that it would be in, if its region sampled it.
+    pub profiles: f64,
     /// Its final neighbours in other regions.
     pub neighbours: Abroad,
     /// The points of other regions within its home radius.
     pub within_radius: Abroad,
     /// The regions that hold those.
     pub holders: Vec<u32>,
+    /// What its ball holds, if that reaches beyond its list or its list ends in a crowd. Otherwise all is zero.
+    pub wide: WideBall,
     /// The pairs that its region would be told of or find for it, in the sketch exchange and in the direct one.
     pub pairs_abroad: [f64; 2],
     /// The pairs that it would be told of before its radius shrinks: up to k from each region that its ball touches.
@@ -64,6 +72,21 @@ pub struct Abroad {
     pub regions: f64,
 }
 
+/// What other regions hold for a probe with an unusually wide ball. All counts are of the pairs that it travels for itself.
+#[derive(Clone, Copy, Default)]
+pub struct WideBall {
+    /// The regions where its first sketch survives.
+    pub survivors: f64,
+    /// What it is told within its home radius.
+    pub rough: Abroad,
+    /// The share of those distances that equal others.
+    pub exact_tie_share: f64,
+    /// What it is told within its shrunken radius, if very many points lie there.
+    pub shrunken: Abroad,
+    /// The share of those that equal others once rounded, so that they must be told again exactly.
+    pub rounded_tie_share: f64,
+}
+
 /// What a typical point that crosses a border is like.
 #[derive(Clone, Copy)]
 pub struct SentPoint {
@@ -73,23 +96,25 @@ pub struct SentPoint {
     pub one_way: f64,
 }
 
-/// Counts every probe. `scales` has a typical radius for each region. Once it is `cancelled` it counts nothing.
+/// Counts every probe. `members` has each region's sampled rows. Once it is `cancelled` it counts nothing.
 pub fn count(
     spec: &JobSpec,
     density: &DensityModel,
     plan: &Plan,
-    scales: &[f64],
+    members: &[Vec<usize>],
     cancelled: Cancelled,
 ) -> Vec<Counted> {
     let sample = &density.survey.sample;
     let cells = plan.assign(&sample.select(&Vec::from_iter(0..density.probes.len() as u32)));
     let separator = plan.separator_between();
+    let scale = |rows: &Vec<usize>| median(rows.iter().map(|&row| density.sample[row].radius)).unwrap_or(0.0);
+    let scales = Vec::from_iter(members.iter().map(scale));
     let follow = |walk: &mut Walk, (at, cell): (usize, u32)| {
         if cancelled() {
             return Counted::default();
         }
         let (home, vector) = (plan.region_of(cell), sample.vector(at));
-        let mut counted = search_at_home(spec, density, plan, walk, at, home);
+        let (mut counted, regions) = search_at_home(spec, density, (plan, members), walk, at, home);
         let support_radius_max = SUPPORT_RADII[SUPPORT_RADII.len() - 1] as f64 * scales[home as usize];
         let reach = counted.radius.max(support_radius_max);
         for &(region, bound) in walk.reach(vector, reach, &(home..home + 1)) {
@@ -99,6 +124,7 @@ pub fn count(
             counted.borders.push(border);
             counted.touched.extend(is_query(&border).then_some(region));
         }
+        count_wide_ball(spec, density, members, at, &regions, &mut counted);
         let remote_queries = counted.touched.len() as f64;
         // A listed point is placed only roughly, so the regions of a dense group are unknown. Any that the ball touches may tell k.
         let k = spec.list_length() as f64;
@@ -120,29 +146,40 @@ pub fn count(
     };
     let probes = cells.into_par_iter().enumerate().with_min_len(256);
     let mut counted: Vec<Counted> = probes.map_init(|| Walk::new(plan, spec.dim), follow).collect();
-    let rule = cheapest_rule(&counted);
-    counted.iter_mut().for_each(|probe| probe.sketches = probe.sent(rule));
+    let random = &counted[..density.survey.random_probes];
+    let high_radius = high_radius(random);
+    let rule = cheapest_rule(random, high_radius);
+    let all_nearby = [SUPPORT_RADIUS_STRETCH as f32 * high_radius, f32::MAX, f32::MAX];
+    for probe in &mut counted {
+        (probe.sketches, probe.profiles) = (probe.sent(rule), probe.sent(all_nearby));
+    }
     counted
 }
 
 /// Assigns a probe's listed points to regions, nearest first, until k of them lie at home and the rest would be ruled out.
+/// Returns those regions too.
 fn search_at_home(
     spec: &JobSpec,
     density: &DensityModel,
-    plan: &Plan,
+    (plan, members): (&Plan, &[Vec<usize>]),
     walk: &mut Walk,
     at: usize,
     home: u32,
-) -> Counted {
+) -> (Counted, Vec<u32>) {
     let (probe, listed) = (&density.probes[at], &density.scanned.neighbourhoods[at]);
     let (vector, stride) = (density.survey.sample.vector(at), scan_stride(spec));
     let twins = listed.distances.iter().take_while(|&&distance| distance == 0.0).count();
     let weight = if probe.radius > 0.0 { 1.0 / (1 + twins * stride) as f64 } else { 0.0 };
-    let mut counted = Counted { home, radius: probe.radius, weight, ..Counted::default() };
-    if weight == 0.0 || !walk.reaches_any(vector, probe.radius, &(home..home + 1)) {
-        return counted;
-    }
+    let share = density.survey.shares[at].into();
+    let mut counted = Counted { share, home, radius: probe.radius, weight, ..Counted::default() };
     let (k, mut regions) = (scanned_k(spec), Vec::new());
+    // The radius of a list that the scan left short is only a guess.
+    let is_scanned = !density.scanned.id_ranges.is_empty();
+    let is_short = is_scanned && listed.distances.len() < k;
+    let reach = CODED_RADIUS_RATIO * probe.radius;
+    if weight == 0.0 || !is_short && !walk.reaches_any(vector, reach, &(home..home + 1)) {
+        return (counted, regions);
+    }
     let kth_at_home = |regions: &[u32]| (0..regions.len()).filter(|&rank| regions[rank] == home).nth(k - 1);
     let told = within_shrunken_radius(density, at);
     while regions.len() < told || regions.len() < listed.distances.len() && kth_at_home(&regions).is_none() {
@@ -151,11 +188,16 @@ fn search_at_home(
         ranks.for_each(|rank| listed.push_point(rank, vector, &mut points));
         regions.extend(plan.assign(&points).into_iter().map(|cell| plan.region_of(cell)));
     }
-    // A list is too short where many regions meet, so those few probes cross many borders. Their radii are extrapolated.
+    // A list is too short where many regions meet, so those few probes cross many borders.
     let (last, found) = (kth_at_home(&regions), regions.iter().filter(|&&region| region == home).count());
     let shortfall = (k as f64 + 0.5) / (found as f64 + 0.5);
     let growth = libm::pow(shortfall, 1.0 / density.dimension.max(1.0));
-    counted.radius = last.map_or((listed.limit * growth).max(probe.radius), |rank| listed.distances[rank]);
+    let sampled = || {
+        let beyond = is_scanned.then(|| sampled_beyond(density, members, at, &[home]))?;
+        radius_holding((k * stride) as f64, (found * stride) as f64, listed.limit, &beyond)
+    };
+    let radius = last.map(|rank| listed.distances[rank]).or_else(sampled);
+    counted.radius = CODED_RADIUS_RATIO * radius.unwrap_or((listed.limit * growth).max(probe.radius));
     let abroad = |count: usize| {
         let mut others = Vec::from_iter(regions.iter().copied().take(count).filter(|&region| region != home));
         let points = (others.len() * stride) as f64;
@@ -175,7 +217,7 @@ fn search_at_home(
     let within_unlisted_radius = (shortfall * within_radius.points).min(weight * spec.points as f64);
     let tied = count_exact_ties(&listed.distances[..told], &regions, home) as f64;
     let exact_ties = (weight * tied * stride as f64).min(pairs(told));
-    Counted {
+    let counted = Counted {
         neighbours: abroad(k).0,
         within_radius,
         holders,
@@ -184,6 +226,57 @@ fn search_at_home(
         exact_ties,
         unlisted_exact_share: if told == listed.distances.len() { tied / told.max(1) as f64 } else { 0.0 },
         ..counted
+    };
+    (counted, regions)
+}
+
+/// Fills in [`Counted::wide`]. `regions` are those of the probe's first listed points.
+fn count_wide_ball(
+    spec: &JobSpec,
+    density: &DensityModel,
+    members: &[Vec<usize>],
+    at: usize,
+    regions: &[u32],
+    counted: &mut Counted,
+) {
+    let Counted { home, radius, weight, .. } = *counted;
+    let (listed, k, points) =
+        (&density.scanned.neighbourhoods[at], spec.list_length() as f64, scan_stride(spec) as f64);
+    let is_wide = listed.ends_before(radius) || near_ties(spec, density, at) > USUAL_NEAR_TIES * k;
+    if counted.touched.is_empty() || !is_wide {
+        return;
+    }
+    let mut seen = sampled_beyond(density, members, at, &[&counted.touched[..], &[home]].concat());
+    let sampled = || radius_holding(k, points * listed.distances.len() as f64, listed.limit, &seen);
+    let kth = listed.distances.get(scanned_k(spec) - 1).copied().or_else(sampled);
+    let shrunken = kth.map_or(radius, |kth| radius.min(SHRUNKEN_RADIUS_RATIO * kth));
+    seen.extend(listed.distances.iter().zip(regions).map(|(&distance, &region)| Seen {
+        distance,
+        region,
+        points,
+    }));
+    seen.sort_by_key(|seen| seen.distance.to_bits());
+    // Across a border whose typical radius is far shorter, no point lists it in turn.
+    let long =
+        counted.borders.iter().filter(|border| is_query(border) && border[2] > ONE_WAY_RADIUS_MIN).count();
+    let weight =
+        weight * (shares::ESTIMATES + (1.0 - shares::ESTIMATES) * long as f64 / counted.touched.len() as f64);
+    let told = |radius: f64| {
+        let Abroad { points, regions } = told_within(&seen, home, radius, k);
+        Abroad { points: weight * points, regions: weight * regions }
+    };
+    counted.holders = holders_within(&seen, home, radius);
+    counted.wide = WideBall {
+        survivors: told(SURVIVING_RADIUS_RATIO * radius).regions,
+        rough: told(radius),
+        exact_tie_share: tie_share(&seen, radius, k, f64::EPSILON),
+        ..WideBall::default()
+    };
+    let near: f64 =
+        seen.iter().take_while(|seen| seen.distance <= shrunken).map(|seen| seen.points.min(k)).sum();
+    if near > USUAL_NEAR_TIES * k {
+        counted.wide.shrunken = told(shrunken);
+        counted.wide.rounded_tie_share = tie_share(&seen, shrunken, k, f32::EPSILON.into());
     }
 }
 
@@ -247,12 +340,17 @@ impl Counted {
     }
 }
 
-/// The one rule that would send the fewest probes. Each real border has its own, but a border has too few probes to tell.
-fn cheapest_rule(counted: &[Counted]) -> [f32; 3] {
+/// The [`SUPPORT_RADIUS_QUANTILE`] of the radii that cross borders, in units of each border's typical one.
+fn high_radius(counted: &[Counted]) -> f32 {
     let borders = counted.iter().flat_map(|probe| &probe.borders);
     let mut radii = Vec::from_iter(borders.filter(|border| is_query(border)).map(|border| border[2]));
     let rank = (radii.len() as f64 * SUPPORT_RADIUS_QUANTILE) as usize;
-    let most = if rank < radii.len() { *radii.select_nth_unstable_by(rank, f32::total_cmp).1 } else { 0.0 };
+    if rank < radii.len() { *radii.select_nth_unstable_by(rank, f32::total_cmp).1 } else { 0.0 }
+}
+
+/// The one rule that would send the fewest probes, with a support radius of at `most` this.
+/// Each real border has its own, but a border has too few probes to tell.
+fn cheapest_rule(counted: &[Counted], most: f32) -> [f32; 3] {
     let mut rules = vec![[0.0; 3]];
     for radius in SUPPORT_RADII.map(|radius| radius.min(most)) {
         rules.extend(SUPPORT_DEPTHS.map(|share| [radius, share * radius, share * radius]));
@@ -285,6 +383,10 @@ pub fn typical_sent_point(spec: &JobSpec, density: &DensityModel, counted: &[Cou
             rows => write_sketches(spec.dim, grid, &block.coords).len() as f64 / rows as f64,
         };
         let sketch = if Tree::suits(spec.dim, usize::MAX) { SKETCH_TREE_SHARE * sketch } else { sketch };
+        // The points that a wide ball lists may all round alike, and those that travel with it do not.
+        let is_wide = counted[at].wide.shrunken.regions > 0.0;
+        let sketch =
+            if is_wide { sketch.max(bytes::LONE_SKETCHED_COORDINATE * spec.dim as f64) } else { sketch };
         let mirrored = Vec::from_iter(vector.iter().map(|x| -x));
         let copies = |grid| [(vector, grid), (&mirrored[..], grid)].into_iter().cycle().take(REPEATS);
         let (refinement, details) =
@@ -292,8 +394,9 @@ pub fn typical_sent_point(spec: &JobSpec, density: &DensityModel, counted: &[Cou
         [sketch, refinement as f64 / REPEATS as f64, details as f64 / REPEATS as f64, one_way]
     };
     let (mut sums, mut total) = ([0.0; 4], f64::MIN_POSITIVE);
-    for at in (0..counted.len()).filter(|&at| counted[at].remote.remote_queries > 0.0).take(ENCODED_PROBES) {
-        let weight = counted[at].remote.remote_queries;
+    let travellers = Vec::from_iter((0..counted.len()).filter(|&at| counted[at].remote.remote_queries > 0.0));
+    for &at in travellers.iter().step_by(travellers.len().div_ceil(ENCODED_PROBES).max(1)) {
+        let weight = counted[at].share * counted[at].remote.remote_queries;
         sums.iter_mut().zip(examine(at)).for_each(|(sum, value)| *sum += weight * value);
         total += weight;
     }

@@ -95,13 +95,12 @@ pub fn forecast(spec: &JobSpec, density: &DensityModel, draft: &Draft, cancelled
                 * (sampled.points * factor.map_or(1.0, f64::from));
     }
     let members = grouped(loads.len(), cells.iter().map(|&cell| plan.region_of(cell)).zip(0usize..));
-    let scale = |rows: &Vec<usize>| median(rows.iter().map(|&row| density.sample[row].radius)).unwrap_or(0.0);
-    let scales = Vec::from_iter(members.iter().map(scale));
-    let counted = if loads.len() > 1 { count(spec, density, plan, &scales, cancelled) } else { Vec::new() };
-    let remote = share_out(&mut loads, &counted, spec.points as f64);
+    let counted = if loads.len() > 1 { count(spec, density, plan, &members, cancelled) } else { Vec::new() };
+    let random = random_probes(density, &counted);
+    let remote = share_out(&mut loads, random, spec.points as f64);
     if density.lists == Lists::OfPoints {
-        count_pairs(&mut loads, &counted);
-        count_rough_pairs(&mut loads, &counted, spec.list_length() as f64);
+        count_pairs(&mut loads, random);
+        count_rough_pairs(&mut loads, random, spec.list_length() as f64);
     }
     let regions: f64 = loads.iter().map(|load| load.points.min(1.0)).sum();
     let byte_model = ByteModel {
@@ -126,6 +125,11 @@ pub fn forecast(spec: &JobSpec, density: &DensityModel, draft: &Draft, cancelled
     layouts.map(|layout| totals.outlook(layout, packed_bytes(spec, density, &members, layout.segments)))
 }
 
+/// The probes that stand for equally many points, from which time and memory are forecast.
+fn random_probes<'a>(density: &DensityModel, counted: &'a [Counted]) -> &'a [Counted] {
+    &counted[..counted.len().min(density.survey.random_probes)]
+}
+
 impl Totals<'_> {
     /// The fewest segments and parts that fit memory.
     fn layout(&self, exchange: Exchange) -> Layout {
@@ -142,7 +146,7 @@ impl Totals<'_> {
     /// Leaves without support the regions whose reverse matches would not fit memory, as when a whole cloud lists one dense group.
     /// More segments would not help, since every sender brings its own. Their points go as queries instead, and are told k by each region.
     fn withhold_support(&mut self, layouts: &[Layout]) {
-        let (spec, probes) = (self.spec, &self.byte_model.counted);
+        let (spec, probes) = (self.spec, random_probes(self.density, &self.byte_model.counted));
         let by_region = grouped(self.loads.len(), probes.iter().map(|probe| (probe.home, probe)));
         let overflows = |region: usize, &Layout { segments, parts, .. }: &Layout| {
             let pairs = reverse_pairs(&by_region[region], spec.list_length(), segments);

@@ -311,6 +311,7 @@ impl Planner<'_> {
         let direct_replication = direct.forecast.replication;
         let is_direct = direct_replication <= direct_budget(spec)
             && fits_disk(spec, &direct)
+            && spec.max_replication.is_none_or(|limit| direct_replication + worst_error(&direct) <= limit)
             && direct.forecast.seconds <= sketch.forecast.seconds;
         let outlook = if is_direct { direct } else { sketch };
         Trial { asked: request.regions, plan: draft.plan, outlook, direct_replication }
@@ -371,8 +372,8 @@ impl Planner<'_> {
     }
 }
 
-/// By how much a forecast's replication must fall, to keep to the disks, and to its limit with room for its own error
-/// and for lost hosts.
+/// By how much a forecast's replication must fall, to keep to the disks, and to its limit with room for lost hosts
+/// and its own usual error, or else for its worst error.
 fn excess(spec: &JobSpec, outlook: &Outlook, lost_share_max: f64) -> f64 {
     let Forecast { layout, replication, disk_bytes, .. } = outlook.forecast;
     let lost = lost_share(spec, layout.regions).min(lost_share_max);
@@ -380,8 +381,17 @@ fn excess(spec: &JobSpec, outlook: &Outlook, lost_share_max: f64) -> f64 {
     let room = for_one_host
         + further_lost_share(spec.host_count()) * REBUILT_REGION_COPIES
         + libm::hypot(outlook.replication_error, BORDER_BYTES_ERROR * outlook.boundary_replication);
+    let room = room.max(worst_error(outlook));
     let overflow = (disk_bytes as f64 - disk(spec, spec.workers)) / spec.input_bytes().max(1) as f64;
     (replication + room - spec.max_replication.unwrap_or(f64::INFINITY)).max(overflow)
+}
+
+/// The most by which an undisturbed job is taken to end over its forecast replication.
+fn worst_error(outlook: &Outlook) -> f64 {
+    libm::hypot(
+        WORST_STANDARD_ERRORS * outlook.replication_error,
+        WORST_BYTES_ERROR * outlook.forecast.replication,
+    )
 }
 
 /// The share of the regions that a job must be able to lose: its largest host's or rack's. On one host, it can lose only a worker.
@@ -470,9 +480,18 @@ fn verdict(spec: &JobSpec, outlook: &Outlook, alternatives: &[Forecast]) -> Resu
     };
     // A tiny job is mostly headers, and nobody minds them.
     let is_tiny = chosen.replication * spec.input_bytes() as f64 <= 1e6;
-    let limit = spec.max_replication.filter(|_| spec.regions.is_none() && !is_tiny).unwrap_or(f64::INFINITY);
+    let limit = spec.max_replication.filter(|_| !is_tiny).unwrap_or(f64::INFINITY);
     let losses = [("host", after_loss(&without_racks(spec), chosen)), ("rack", after_loss(spec, chosen))];
-    if chosen.replication > limit {
+    let worst = chosen.replication + worst_error(outlook);
+    let may_pass = |plan: &str| {
+        let replication = chosen.replication + earlier_replication(spec);
+        let place = if replication > limit { "over" } else { "which may end over" };
+        format!("{plan} a replication of about {replication:.2}, {place} the limit of {limit}")
+    };
+    let is_at_risk = worst + earlier_replication(spec) > limit && spec.queries.is_none();
+    if spec.regions.is_some() {
+        problems.extend(is_at_risk.then(|| may_pass("the regions that were asked for give")));
+    } else if chosen.replication > limit {
         let fitting =
             if spec.deadline_seconds.is_some() { "meets the deadline" } else { "fits the machines" };
         let mut leaner =
@@ -499,6 +518,8 @@ fn verdict(spec: &JobSpec, outlook: &Outlook, alternatives: &[Forecast]) -> Resu
              from about {:.2} to {after_loss:.2}",
             chosen.replication
         ));
+    } else if is_at_risk {
+        problems.push(may_pass("the best plan gives"));
     }
     if !is_timely(spec, chosen) {
         problems.push(format!("no plan meets the deadline; this one should take {:.0} s", chosen.seconds));

@@ -13,7 +13,7 @@ use super::scan;
 use super::survey::Survey;
 use crate::costs;
 use crate::stats::median;
-use crate::tuning::{DISTRICT_PROBES, SEARCHED_RADII, SLOPE_POINTS, rows_at_a_time};
+use crate::tuning::{DISTRICT_PROBES, POISSON_LAG, SEARCHED_RADII, SLOPE_POINTS, rows_at_a_time};
 
 /// Whose lists a job finds.
 #[derive(Clone, Copy, PartialEq)]
@@ -94,7 +94,7 @@ impl DensityModel {
     }
 
     pub fn new(spec: &JobSpec, lists: Lists, mut survey: Survey, scanned: Scanned) -> Self {
-        let sample = &survey.sample;
+        let (sample, random) = (&survey.sample, survey.random_probes);
         let key = |row| Key(sample.vector(row));
         let mut firsts: HashMap<Key, (u32, f64)> = HashMap::with_capacity(sample.len());
         for row in survey.probes..sample.len() {
@@ -108,7 +108,8 @@ impl DensityModel {
             .map(|at| ranked_distances(spec, &survey, at, &scanned.neighbourhoods[at]))
             .collect();
         let slopes: Vec<Option<f64>> = ranked.iter().map(|ranked| slope(ranked)).collect();
-        let typical = median(slopes.iter().flatten().copied()).unwrap_or(1.0).max(1.0 / (spec.dim as f64));
+        let typical =
+            median(slopes[..random].iter().flatten().copied()).unwrap_or(1.0).max(1.0 / (spec.dim as f64));
         let mut probes: Vec<Probe> = Vec::from_iter((0..survey.probes).map(|at| {
             let slope =
                 slopes[at].map_or(typical, |slope| 0.6 * slope + 0.4 * typical).max(1.0 / spec.dim as f64);
@@ -124,7 +125,7 @@ impl DensityModel {
         let mut distinct: Vec<(u32, f64)> = firsts.into_values().collect();
         distinct.sort_unstable_by_key(|first| first.0);
         let rows: Vec<u32> = distinct.iter().map(|first| first.0).collect();
-        let weighted = distinct.iter().zip(interpolate(&survey, &probes, &rows)).map(
+        let weighted = distinct.iter().zip(interpolate(&survey, &probes[..random], &rows)).map(
             |(&(_, copies), (radius, candidates))| {
                 let points = copies * mass * moved(copies - 1.0);
                 let searches = if copies > 1.0 { 1.0 } else { mass };
@@ -138,9 +139,9 @@ impl DensityModel {
         Self {
             vectors,
             sample: weights,
-            dimension: if slopes.iter().any(Option::is_some) { 1.0 / typical } else { 0.0 },
-            repeat_share: probes.iter().filter(|probe| probe.is_repeat).count() as f64
-                / probes.len().max(1) as f64,
+            dimension: if slopes[..random].iter().any(Option::is_some) { 1.0 / typical } else { 0.0 },
+            repeat_share: probes[..random].iter().filter(|probe| probe.is_repeat).count() as f64
+                / random.max(1) as f64,
             lists,
             survey,
             probes,
@@ -158,9 +159,8 @@ fn ranked_distances(
 ) -> RankedDistances {
     let distance =
         |&row: &u32| squared_distance(survey.sample.vector(probe), survey.sample.vector(row as usize)).sqrt();
-    // The limit was computed in float32, and may be the distance of one of these.
     let beyond =
-        survey.neighbours[probe].iter().map(distance).filter(|&distance| distance >= 0.9999 * listed.limit);
+        survey.neighbours[probe].iter().map(distance).filter(|&distance| listed.ends_before(distance));
     let listed = listed.distances.iter().map(|&distance| (distance, scan_stride(spec) as f64));
     listed.chain(beyond.map(|distance| (distance, survey.pool_mass(spec)))).collect()
 }
@@ -169,8 +169,7 @@ fn ranked_distances(
 fn near_logs(ranked: &[(f64, f64)], count: usize) -> impl Iterator<Item = (f64, f64)> {
     let ranks = ranked.iter().scan(0.0, |rank, &(distance, mass)| {
         *rank += mass;
-        // The i-th arrival of a Poisson process comes at about i − 0.46, on a logarithmic average.
-        Some((distance, *rank - 0.46 * mass))
+        Some((distance, *rank - POISSON_LAG * mass))
     });
     ranks.filter(|near| near.0 > 0.0).take(count).map(|(distance, rank)| (log(distance), log(rank)))
 }

@@ -4,4 +4,5 @@
 pub mod density;
 pub mod probes;
 pub mod scan;
+mod strata;
 pub mod survey;

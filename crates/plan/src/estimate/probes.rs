@@ -6,13 +6,13 @@
 //! point in 32, finds that limit.
 
 use kestrel_partition::{Frame, grouped};
-use kestrel_search::Points;
+use kestrel_search::{Points, squared_distance};
 use kestrel_task::messages::{HITS, Hits, LIMITS, Limits, NEARBY, PROBE_SAMPLE, PROBES, Probes, Vectors};
 use kestrel_task::{Files, JobSpec, PRESAMPLE_STRIDE, Result};
 
 use super::scan::Districts;
 use super::survey::{Survey, draw, listed_points};
-use crate::tuning::LISTED_K_MAX;
+use crate::tuning::{LISTED_K_MAX, SCANNED_LENGTH_MAX};
 
 /// With long lists the scan looks at one point in this many, so that it returns no more than with short ones.
 pub fn scan_stride(spec: &JobSpec) -> usize {
@@ -98,6 +98,11 @@ pub struct Neighbourhood {
 }
 
 impl Neighbourhood {
+    /// Whether a point this far off may be missing from the list. The limit was computed in float32, and may be that very distance.
+    pub fn ends_before(&self, distance: f64) -> bool {
+        distance >= 0.9999 * self.limit
+    }
+
     /// Appends the listed point of this rank, to within about 1% of its distance. `centre` is the probe.
     pub fn push_point(&self, rank: usize, centre: &[f32], points: &mut Points) {
         let direction = &self.directions[rank * centre.len()..][..centre.len()];
@@ -126,7 +131,11 @@ impl Scanned {
         });
         let limits = LIMITS.read_one(files, 0)?.map_or(vec![0.0; survey.probes], |limits| limits.0);
         let distance = |square: f32| f64::from(square).sqrt() / survey.frame.scale;
-        let gather = |(mut hits, limit): (Vec<(&f32, &[i8])>, f32)| {
+        let gather = |(at, (mut hits, limit)): (usize, (Vec<(&f32, &[i8])>, f32))| {
+            let length = squared_distance(survey.sample.vector(at), &survey.frame.centre).sqrt();
+            if length * survey.frame.scale > SCANNED_LENGTH_MAX {
+                return Neighbourhood::default();
+            }
             hits.sort_by_key(|hit| hit.0.to_bits());
             let others = &hits[usize::from(hits.first().is_some_and(|hit| *hit.0 == 0.0))..];
             Neighbourhood {
@@ -136,7 +145,12 @@ impl Scanned {
             }
         };
         Ok(Self {
-            neighbourhoods: grouped(survey.probes, hits).into_iter().zip(limits).map(gather).collect(),
+            neighbourhoods: grouped(survey.probes, hits)
+                .into_iter()
+                .zip(limits)
+                .enumerate()
+                .map(gather)
+                .collect(),
             id_ranges: shards.iter().map(|(_, hits)| hits.id_range).collect(),
         })
     }

@@ -7,6 +7,7 @@ use kestrel_task::{Files, JobSpec, PRESAMPLE_STRIDE, Result};
 
 use super::probes::scan_stride;
 use super::scan::nearest_among;
+use super::strata::{Strata, stratify};
 use crate::costs::{point_bytes, task_memory};
 use crate::sizes::{capacity, regions_for, regions_max, segments_min};
 use crate::stats::{frame_around, uniform};
@@ -41,7 +42,8 @@ fn sample_size_min(spec: &JobSpec) -> f64 {
 
 /// The rows with which `survey` and `plan` keep within so many bytes, beside the probes' lists.
 fn rows_within(spec: &JobSpec, bytes: u64) -> f64 {
-    let lists = if has_scan(spec) { probes_wanted(spec) * list_bytes(spec) } else { 0 };
+    let lists =
+        if has_scan(spec) { (probes_wanted(spec) + added_probes_max(spec)) * list_bytes(spec) } else { 0 };
     let room = (bytes as f64 - LISTS_COPIES * lists as f64).max(0.0);
     room / (SAMPLE_COPIES * point_bytes(spec) + SAMPLED_ROW_BYTES)
 }
@@ -81,9 +83,20 @@ fn list_bytes(spec: &JobSpec) -> usize {
 
 /// How many probes the job wants. Wide vectors may get fewer than usual.
 fn probes_wanted(spec: &JobSpec) -> usize {
-    let usual = (spec.points as usize / POINTS_PER_PROBE).clamp(PROBES_MIN, PROBES_MAX);
-    let fitting = (LISTS_MEMORY_SHARE * task_memory(spec)) as usize / list_bytes(spec);
-    if has_scan(spec) { usual.min(fitting.max(PROBES_IN_SHORT_MEMORY_MIN)) } else { usual }
+    let for_regions = PROBES_PER_REGION_MIN * spec.regions.unwrap_or(0) as usize;
+    let usual = (spec.points as usize / POINTS_PER_PROBE).max(for_regions).clamp(PROBES_MIN, PROBES_MAX);
+    if has_scan(spec) { usual.min(probes_fitting(spec).max(PROBES_IN_SHORT_MEMORY_MIN)) } else { usual }
+}
+
+/// The most probes whose lists fit in memory.
+fn probes_fitting(spec: &JobSpec) -> usize {
+    (LISTS_MEMORY_SHARE * task_memory(spec)) as usize / list_bytes(spec)
+}
+
+/// How many probes may join the random ones. Only the forecast of the bytes at borders uses them.
+fn added_probes_max(spec: &JobSpec) -> usize {
+    let room = probes_fitting(spec).saturating_sub(probes_wanted(spec));
+    if regions_max(spec) > 1 { room.min(strata::ADDED_PROBES_MAX) } else { 0 }
 }
 
 /// One row at random from each `stride` rows. Every row is equally likely, whatever the order or size of shards.
@@ -115,11 +128,15 @@ pub fn sample(shard: u32, spec: &JobSpec, files: &dyn Files) -> Result<()> {
 }
 
 /// The sample in random order. Its first rows are the probes; the rest shape the plan, so that a
-/// probe meets the plan as a stranger, like any unsampled point.
+/// random probe meets the plan as a stranger, like any unsampled point.
 pub struct Survey {
     pub sample: Points,
     pub frame: Frame,
     pub probes: usize,
+    /// How many of the probes were drawn at random. They come first, and only they may be averaged without their `shares`.
+    pub random_probes: usize,
+    /// The share of the job's points that each probe stands for.
+    pub shares: Vec<f32>,
     /// For each probe, its nearest rows among the `pool()`, nearest first.
     pub neighbours: Vec<Vec<u32>>,
 }
@@ -138,22 +155,34 @@ impl Survey {
         self.frame.place_rows(&self.sample, &rows.map(|row| row as u32).collect::<Vec<_>>())
     }
 
-    fn of(spec: &JobSpec, coords: Vec<f32>) -> Self {
-        let dim = spec.dim;
-        let sample = Points { dim, ids: vec![0; coords.len() / dim], coords };
-        let frame = frame_around(&sample, &(0..sample.len().min(128) as u32).collect::<Vec<_>>());
-        let probes = probes_wanted(spec).min(sample.len() / 4);
-        Self { sample, frame, probes, neighbours: Vec::new() }
+    fn of(spec: &JobSpec, coords: Vec<f32>, random_probes: usize, shares: Vec<f32>) -> Self {
+        let sample = unnamed_points(spec, coords);
+        Self {
+            frame: frame_of(&sample),
+            sample,
+            probes: shares.len(),
+            random_probes,
+            shares,
+            neighbours: Vec::new(),
+        }
     }
 
     pub fn read(spec: &JobSpec, files: &dyn Files) -> Result<Self> {
-        let JoinedSample { sample, neighbours } =
+        let JoinedSample { sample, random_probes, shares, neighbours } =
             SURVEY.read_one(files, 0)?.ok_or_else(|| SURVEY.malformed())?;
-        let mut survey = Self::of(spec, sample.0);
+        let mut survey = Self::of(spec, sample.0, random_probes, shares);
         let each = NEIGHBOURS.min(survey.pool().len()).max(1);
         survey.neighbours = neighbours.chunks(each).map(<[u32]>::to_vec).collect();
         if survey.neighbours.len() == survey.probes { Ok(survey) } else { Err(SURVEY.malformed()) }
     }
+}
+
+fn unnamed_points(spec: &JobSpec, coords: Vec<f32>) -> Points {
+    Points { dim: spec.dim, ids: vec![0; coords.len() / spec.dim], coords }
+}
+
+fn frame_of(sample: &Points) -> Frame {
+    frame_around(sample, &Vec::from_iter(0..sample.len().min(128) as u32))
 }
 
 /// The shards' shares of the sample, in random order.
@@ -168,14 +197,25 @@ fn shuffled_sample(spec: &JobSpec, files: &dyn Files) -> Result<Vec<f32>> {
 
 /// The `Survey` stage.
 pub fn survey(spec: &JobSpec, files: &dyn Files) -> Result<()> {
-    let survey = Survey::of(spec, shuffled_sample(spec, files)?);
+    let mut sample = unnamed_points(spec, shuffled_sample(spec, files)?);
+    let random = probes_wanted(spec).min(sample.len() / 4);
+    let Strata { added_rows, shares } =
+        stratify(&sample, &frame_of(&sample), random, added_probes_max(spec).min(random / 2));
+    let added = sample.select(&added_rows).coords;
+    sample.coords.reserve_exact(added.len());
+    sample.coords.splice(random * spec.dim..random * spec.dim, added);
+    let survey = Survey::of(spec, sample.coords, random, shares);
     let probes = survey.local(0..survey.probes);
     // A limit that the probe sample will shorten can afford to be generous.
     let rank = listed_points(spec) * if has_probe_sample(spec) { 3 } else { 1 };
     let last = if has_scan(spec) { (rank as f64 / survey.pool_mass(spec)) as usize } else { 0 };
     // With long lists that is beyond the usual neighbours, which may all lie in a group of fewer than k points.
     let count = NEIGHBOURS.max(survey.pool().len().min(last + 1));
-    let found = nearest_among(spec.dim, &probes, survey.pool(), |rows| survey.local(rows), count);
+    let mut found = nearest_among(spec.dim, &probes, survey.pool(), |rows| survey.local(rows), count + 1);
+    // An added probe is still in the pool, and is no neighbour of its own.
+    for (found, row) in found[random..].iter_mut().zip(&added_rows) {
+        found.retain(|&(_, other)| other != row + added_rows.len() as u32);
+    }
 
     if has_scan(spec) && survey.probes > 0 {
         let limits = found.iter().map(|found| found[last.min(found.len() - 1)].0);
@@ -187,5 +227,9 @@ pub fn survey(spec: &JobSpec, files: &dyn Files) -> Result<()> {
     }
     let neighbours = found.iter().flat_map(|found| found.iter().take(NEIGHBOURS));
     let neighbours = neighbours.map(|found| found.1).collect();
-    SURVEY.write(files, [(0, JoinedSample { sample: Vectors(survey.sample.coords), neighbours })])
+    let Survey { sample, random_probes, shares, .. } = survey;
+    SURVEY.write(
+        files,
+        [(0, JoinedSample { sample: Vectors(sample.coords), random_probes, shares, neighbours })],
+    )
 }

@@ -6,6 +6,7 @@
 use std::collections::BTreeMap;
 
 use kestrel_partition::{Plan, RemoteQuery};
+pub use kestrel_plan::profile_stride;
 use kestrel_search::Points;
 use kestrel_search::simd::{LANES, widely};
 use kestrel_task::Result;
@@ -21,12 +22,6 @@ use crate::radius::{FINAL, code_above, length};
 
 /// A profile's lengths are in this many parts of its largest support radius.
 const UNITS: f64 = 128.0;
-
-/// In a region of `count` points, one position in this many is sampled for the profiles.
-pub fn profile_stride(count: usize) -> usize {
-    let size = (count / tuning::PROFILE_STRIDE).clamp(tuning::PROFILE_SAMPLE_MIN, tuning::PROFILE_SAMPLE_MAX);
-    count.div_ceil(size).max(1)
-}
 
 /// The most points that are sampled from a region whose largest segment has so many.
 pub fn region_sample_max(segment_points: usize) -> usize {
@@ -59,7 +54,7 @@ pub fn send_profiles(context: Context, plan: &Plan, sample: &RegionSample, with_
         // A border inside a dense cluster has a scale of its own, far below that of the whole region.
         let queries =
             remote_queries.iter().filter(|remote| is_within(remote, length(radius(remote)))).map(radius);
-        let radius_max = high_radius(queries).map_or(widest, |high| widest.min(high));
+        let radius_max = high_radius(without_outliers(queries)).map_or(widest, |high| widest.min(high));
         remote_queries.retain(|remote| is_within(remote, length(radius(remote)).max(radius_max)));
         let (separator, step, scale) = (
             &separators[region as usize],
@@ -108,6 +103,14 @@ fn high_radius(radii: impl Iterator<Item = u32>) -> Option<f64> {
     (rank < radii.len())
         .then(|| tuning::SUPPORT_RADIUS_STRETCH * length(*radii.select_nth_unstable(rank).1))
         .filter(|radius| radius.is_finite())
+}
+
+/// These codes of radii, less the few that are of a far larger scale. A rule serves one scale, so it had better be that of most points.
+fn without_outliers(radii: impl Iterator<Item = u32>) -> impl Iterator<Item = u32> {
+    let mut radii = Vec::from_iter(radii.filter(|&radius| radius != FINAL));
+    radii.sort_unstable();
+    let most = radii.get(radii.len() / 2).map_or(0.0, |&median| tuning::OUTLIER_RADII * length(median));
+    radii.into_iter().take_while(move |&radius| length(radius) <= most)
 }
 
 /// Whether the first of two regions is the one from whose side their offers are listed. It alternates, so that ties

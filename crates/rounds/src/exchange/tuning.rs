@@ -1,13 +1,12 @@
 //! The exchange's heuristics. They change bytes and time, never an answer. `journal/designs/half-depth-exchange.md` has
 //! the measurements behind them.
 
-pub use kestrel_plan::{SEARCHED_RADII, SUPPORT_RADIUS_QUANTILE};
+pub use kestrel_plan::{PROFILE_SAMPLE_MIN, SEARCHED_RADII, SUPPORT_RADIUS_QUANTILE, SUPPORT_RADIUS_STRETCH};
 use kestrel_plan::{SKETCH_ERROR_MAX, width};
 use kestrel_task::{JobSpec, Layout};
 
-/// The longest support radius that is tried, as a multiple of the [`SUPPORT_RADIUS_QUANTILE`] of the radii.
-/// A point with a longer radius crosses every border that its ball touches.
-pub const SUPPORT_RADIUS_STRETCH: f64 = 1.3;
+/// A radius of over this many times its border's median has no say in the support radius (`journal/bugs/outliers-spoilt-the-rules.md`).
+pub const OUTLIER_RADII: f64 = 8.0;
 /// The typical radius of the points that support is sent for, as a share of the support radius. Bytes hardly depend on it.
 pub const SUPPORT_RADIUS_TYPICAL: f64 = 0.5;
 /// The support radii that two regions try, as shares of the largest allowed.
@@ -61,12 +60,6 @@ pub const EARLY_SENDER_SHARE_MIN: f64 = 0.25;
 /// How often each border's rule is reconsidered.
 pub const BALANCE_SWEEPS: u32 = 24;
 
-/// Profiles are drawn from one point in this many. One in 8 chose no better rules.
-pub const PROFILE_STRIDE: usize = 32;
-/// But from at least this many of a region's points, if it has them.
-pub const PROFILE_SAMPLE_MIN: usize = 256;
-/// And from at most this many, which keeps their search to about a fiftieth of a large region's.
-pub const PROFILE_SAMPLE_MAX: usize = 16_384;
 /// A region's sample has at most one point for this many in its largest segment. `price` holds the sample about four times, and
 /// `profile` twice beside an index, while the plan allows three times a segment. It binds only beyond eight segments.
 pub const SEGMENT_POINTS_PER_SAMPLED: usize = 4;

@@ -242,7 +242,7 @@ fn the_limit_does_not_hold_back_the_queries_of_fixed_regions() {
 }
 
 #[test]
-fn fixed_regions_warn_of_an_overrun_unless_their_plan_was_itself_over_the_limit() {
+fn fixed_regions_warn_of_an_overrun_even_if_their_plan_was_itself_over_the_limit() {
     let run = |limit, faults: &[_]| {
         let mut model = with_idle_nodes(8, limit);
         model.spec.regions = Some(2);
@@ -259,5 +259,5 @@ fn fixed_regions_warn_of_an_overrun_unless_their_plan_was_itself_over_the_limit(
     }
     let chosen = run(0.5, &[]);
     assert!(chosen.forecast_replication > 0.5);
-    assert!(chosen.limit_out_of_reach_at.is_none() && chosen.warning.is_none());
+    assert!(chosen.limit_out_of_reach_at.is_some() && chosen.warning.is_some());
 }

@@ -23,6 +23,11 @@ pub const SURVEY: Channel<JoinedSample> = Channel::new(Kind::Survey);
 pub struct JoinedSample {
     /// The sampled vectors.
     pub sample: Vectors,
+    /// How many of the probes were drawn at random. The others follow them, and are copies of later rows.
+    pub random_probes: usize,
+    /// The share of the job's points that each probe stands for.
+    #[serde(with = "raw")]
+    pub shares: Vec<f32>,
     /// For each probe in turn, the same number of its nearest rows among the others, nearest first.
     #[serde(with = "raw")]
     pub neighbours: Vec<u32>,
