@@ -4,12 +4,11 @@ import json
 import subprocess
 import sys
 
+import kestrel
 import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
-
-import kestrel
 
 ROWS, DIM = 600_000, 16
 
@@ -138,3 +137,20 @@ def test_regions_that_pass_the_limit_are_warned_of_before_and_after(tmp_path):
     for silent in ({"regions": 1}, {"regions": 12, "queries": points[:9]}):
         report = kestrel.knn(points, threads=2, **silent).report
         assert not report["plan"]["warning"] and not report.get("warning")
+
+
+def test_a_plan_within_its_error_of_the_limit_is_warned_of(tmp_path_factory):
+    points = np.random.default_rng(0).standard_normal((30_000, 8), np.float32)
+
+    def run(limit: float) -> tuple[dict, str]:
+        return run_knn(tmp_path_factory.mktemp("job"), points, "--regions=4", f"--max-replication={limit}")
+
+    report, said = run(100)
+    assert not said and "may end over the limit" in run(1.05 * report["forecast_replication"])[1]
+
+
+def test_outliers_leave_the_other_points_their_rule():
+    """Without a rule both ends of each pair cross the border, and with one only about half of the points do."""
+    points = np.random.default_rng(0).standard_normal((40_000, 8), np.float32)
+    points[::20] *= 500
+    assert kestrel.knn(points, regions=2, threads=2).report["copies"] < 1.55
