@@ -326,7 +326,8 @@ fn only_the_disks_of_hosts_that_own_regions_count() {
     let quarter = Some(plan_job(&spec(Some(2), None), &points).summary.chosen.disk_bytes / 4);
     let refusal = support::try_plan_job(&spec(Some(2), quarter), &points).err().expect("it is refused");
     assert!(refusal.to_string().contains("the fullest host needs"), "{refusal}");
-    assert_eq!(plan_job(&spec(Some(16), quarter), &points).summary.warning, None);
+    let spread = JobSpec { max_replication: Some(3.0), ..spec(Some(16), quarter) };
+    assert_eq!(plan_job(&spread, &points).summary.warning, None);
 
     // A limit on replication asks for one region. The disks force more, but not one for each node.
     let lean = |disk| JobSpec { max_replication: Some(0.5), ..spec(None, disk) };
