@@ -485,6 +485,25 @@ fn a_task_fetches_its_input_while_another_has_the_core_but_does_not_compute() {
     });
 }
 
+/// The schedule counts on this when it queues a second part of a search where memory holds only one.
+#[test]
+fn parts_that_share_a_lone_core_decode_their_index_once_and_get_past_it_one_at_a_time() {
+    static IS_DECODED: AtomicBool = AtomicBool::new(false);
+    static IS_SEARCHING: AtomicBool = AtomicBool::new(false);
+    let nodes = Nodes::start();
+    nodes.store(1, Kind::Points, 1);
+    let worker = nodes.worker(|_, _, files| {
+        let was_decoded = files.cached_as(Kind::Points, || Ok(IS_DECODED.swap(true, Ordering::SeqCst)))?;
+        assert!(!*was_decoded && !IS_SEARCHING.swap(true, Ordering::SeqCst));
+        thread::sleep(Duration::from_millis(100));
+        IS_SEARCHING.store(false, Ordering::SeqCst);
+        Ok(TaskOutput::default())
+    });
+    let part = nodes.assignment(Stage::Home, &[(Kind::Points, 1, &[1])]);
+    let run = |attempt| worker.run(&Assignment { attempt, ..part.clone() }).outcome.unwrap();
+    thread::scope(|scope| drop([1, 2].map(|attempt| scope.spawn(move || run(attempt)))));
+}
+
 #[test]
 fn a_running_task_gets_another_thread_only_when_a_core_is_lent() {
     static BEGUN: [AtomicBool; 2] = [const { AtomicBool::new(false) }; 2];

@@ -130,10 +130,11 @@ impl Regions {
         (team.owner, team.is_scattered) = (Some(node), true);
     }
 
-    /// Takes note that `node` has ended an undivided task of the region, which may have another owner by now.
+    /// Takes note that `node` has state of the region, which may have another owner by now.
     pub fn note_state(&mut self, region: u32, node: NodeId) {
         let team = &mut self.teams[region as usize];
-        team.lost_owners.extend((team.owner != Some(node)).then_some(node));
+        team.lost_owners
+            .extend((team.owner != Some(node) && !team.lost_owners.contains(&node)).then_some(node));
     }
 
     /// Gives a region to `heir`, since its owner is leaving.

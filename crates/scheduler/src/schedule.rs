@@ -24,7 +24,7 @@ use crate::policy::{
 };
 use crate::progress::{self, Progress};
 use crate::protocol::{self, AttemptId, NodeId, Receipt, Unfinished};
-use crate::regions::Regions;
+use crate::regions::{Regions, state_inputs};
 use crate::replicas::Replicas;
 use crate::stragglers::Suspect;
 use crate::times::Timing;
@@ -94,7 +94,7 @@ impl Schedule {
             self.job.idle_seconds += seconds;
         }
         events.into_iter().for_each(|event| self.take_in(event));
-        self.job.add_holders(std::mem::take(&mut self.found));
+        self.take_in_found();
         self.is_over |= self.job.setup.plan_only && self.plan().is_some();
         if !self.is_over {
             self.decide();
@@ -541,6 +541,19 @@ impl Schedule {
         }
     }
 
+    /// State that turns up on a node may be that of a region which has long had another owner.
+    fn take_in_found(&mut self) {
+        let job = &mut self.job;
+        let copies = job.add_holders(std::mem::take(&mut self.found));
+        let state = copies.into_iter().filter(|(id, _)| job.is_divided() && id.kind.class() == Class::State);
+        let region = |id: FileId| {
+            job.graph.region(TaskId { stage: job.graph.producer(id.kind)?.stage, index: id.index })
+        };
+        for (region, node) in BTreeSet::from_iter(state.filter_map(|(id, node)| Some((region(id)?, node)))) {
+            self.regions.note_state(region, node);
+        }
+    }
+
     /// Gives up on all that `node` was doing, and tells it to stop in case it can hear.
     fn do_without(&mut self, node: NodeId, why: &str) {
         let running = self.job.attempts.running_mut().filter(|(_, attempt)| attempt.node == node);
@@ -787,7 +800,18 @@ impl Schedule {
 
     fn succeed(&mut self, attempt: &Attempt, receipt: &Receipt) {
         let (job, index) = (&mut self.job, attempt.need.task.index);
-        for written in &receipt.written {
+        let was_forgotten = |id: FileId| {
+            job.lineage.file(id).is_some_and(|file| !file.holders.contains(&attempt.node))
+                && receipt.read.iter().all(|read| read.kind != id.kind || read.remote_bytes == 0)
+        };
+        // If the state that it read on its node has been given up since, its region is being rebuilt elsewhere. Each
+        // later task would fetch what it has written here.
+        let is_orphaned = !job.is_divided()
+            && self.budget.room(true) < 0.0
+            && !job.nodes.is_leaving(attempt.node)
+            && state_inputs(job, [&attempt.need]).into_iter().any(was_forgotten);
+        for written in receipt.written.iter().filter(|file| !is_orphaned || file.kind.class() != Class::State)
+        {
             let mirror = written.mirror.as_ref().map(|name| job.nodes.id(name));
             if let Some(file) = job.lineage.file_mut(FileId { kind: written.kind, index }) {
                 std::iter::once(attempt.node).chain(mirror).for_each(|node| file.add_holder(node));

@@ -41,7 +41,6 @@ _POLLS_PER_SECOND_MAX = 100
 _STORE_CALLS_MAX = 128
 _INHERIT_SECONDS = 5.0
 _HAND_OVER_SECONDS = 2.0
-_INTERIM_SECONDS = 1.0
 #: A disk with a job's results to flush may be busy for long. The schedule copies elsewhere meanwhile.
 _OPERATION_SECONDS = 600.0
 _INTERIM_PREFIX = "interim-"
@@ -228,9 +227,8 @@ class Driver:
                 orphans = [
                     attempt for attempt, actor in self._actors.copy().items() if actor is old[name].actor
                 ]
-                events += [
-                    {"crashed": {"attempt": each, "reason": "its worker was lost"}} for each in orphans
-                ]
+                for attempt in orphans:
+                    self._pool.submit(self._tell_death, live.member.peer, attempt, "its worker was lost")
             if old.get(name) != live:
                 member, works = live.member, live.actor is not None and name not in self._excluded.tasks
                 place = {"name": name, "host": member.host, "address": member.endpoint}
@@ -265,40 +263,38 @@ class Driver:
         actor = self._live_nodes[node].actor
         self._actors.update(dict.fromkeys(attempts, actor))
         reply = actor.run.remote(f"{_native.TASK_FORMAT}\n{assignments}").future()
-        reply.add_done_callback(partial(self._on_run, self._peer(node), attempts))
+        reply.add_done_callback(partial(self._on_reply, attempts, peer=self._peer(node)))
         if self._should_introduce and introductions.is_the_plan(assignments):
             self._should_introduce = False
             self.in_background(
                 partial(introductions.introduce, self._live_nodes, self._excluded.tasks | {node})
             )
 
-    def _on_run(self, peer: tuple[str, str], attempts: list[int], reply: Future) -> None:
-        if not isinstance(reply.exception(), ActorDiedError):
-            return self._on_reply(attempts, reply)
-        self._detector.ping_now()
-        with contextlib.suppress(RuntimeError):  # The driver has been closed.
-            self._pool.submit(self._on_death, peer, attempts, reply)
-
-    def _on_death(self, peer: tuple[str, str], attempts: list[int], reply: Future) -> None:
-        """A worker that died may have left its task's inputs on its node, with a receipt that says so."""
-        store, interim = self._store.impatient(timeout=_INTERIM_SECONDS), None
-        with contextlib.suppress(_native.StoreError):
-            # Only the tasks of shards share a call, and those hold no input.
-            interim = json.loads(store.get([peer], f"{self._folder}/{_INTERIM_PREFIX}{attempts[0]}.json"))
-        self._on_reply(attempts, reply, interim if interim and interim["kept"] else None)
-
-    def _on_reply(self, attempts: list[int], reply: Future, interim: dict | None = None) -> None:
+    def _on_reply(self, attempts: list[int], reply: Future, peer: tuple[str, str] | None = None) -> None:
         for attempt in attempts:
             self._actors.pop(attempt, None)
         if error := reply.exception():
             reason = str(getattr(error, "cause", None) or "its worker died or cannot be reached")
             for attempt in attempts:
                 log.warning("attempt %d: %s", attempt, error)
-                self.tell("crashed", {"attempt": attempt, "reason": reason, "interim": interim})
+                if peer and isinstance(error, ActorDiedError):
+                    with contextlib.suppress(RuntimeError):  # The driver has been closed.
+                        self._pool.submit(self._tell_death, peer, attempt, reason)
+                else:
+                    self.tell("crashed", {"attempt": attempt, "reason": reason})
             self._detector.ping_now()
         else:
             for receipt in self._receipt_in(reply.result()).split("\n"):
                 self._events.put(f'{{"receipt":{receipt}}}')
+
+    def _tell_death(self, peer: tuple[str, str], attempt: int, reason: str) -> None:
+        """A worker that died may have left its task's inputs on its node, with a receipt that says so."""
+        store, crash = self._store.impatient(timeout=_INHERIT_SECONDS), {"attempt": attempt, "reason": reason}
+        try:
+            interim = json.loads(store.get([peer], f"{self._folder}/{_INTERIM_PREFIX}{attempt}.json"))
+            crash |= {"interim": interim} if interim["kept"] else {}
+        finally:  # Most attempts leave none, and the schedule must hear of the crash in any case.
+            self.tell("crashed", crash)
 
     def _receipt_in(self, reply: str) -> str:
         """Workers of another kind may answer with more than the receipt."""

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use kestrel_scheduler::Redundancy;
-use kestrel_task::{FileId, Kind};
+use kestrel_task::{FileId, Kind, Stage};
 use rayon::prelude::*;
 
 use crate::faults::Trouble;
@@ -78,4 +78,22 @@ fn a_job_does_not_commit_in_the_one_rack_that_is_left() {
     let losses = Vec::from_iter((0..RACK_HOSTS).map(|host| forever(Trouble::Destroy, host)));
     let failure = format!("{:?}", racked(&model, 2).run(&losses).unwrap_err());
     assert!(failure.contains("results need two hosts in two racks"), "{failure}");
+}
+
+#[test]
+fn few_regions_are_dealt_evenly_to_the_racks_and_helpers_leave_room_for_the_loss_of_one() {
+    for mut model in [Model::with_parts(0, 16, 32, 4, 8), Model::clustered(16, 4)] {
+        (model.hardness, model.spec.max_replication) = (20.0, Some(2.2));
+        let calm = racked(&model, 2).run(&[]).unwrap();
+        let owners =
+            calm.timeline.iter().filter(|span| matches!(span.task.stage, Stage::Home | Stage::Index));
+        assert_eq!(BTreeSet::from_iter(owners.map(|span| number(&span.node) / RACK_HOSTS)).len(), 4);
+    }
+    let mut model = connected(16, Some(2.1));
+    model.surprises.extend([(5, 4.0), (9, 4.0), (14, 4.0)]);
+    let mut world = racked(&model, 2);
+    world.fault_round = 4;
+    let report =
+        world.run(&Vec::from_iter((0..RACK_HOSTS).map(|host| forever(Trouble::Destroy, host)))).unwrap();
+    assert!(report.replication < 2.1, "{}", report.replication);
 }

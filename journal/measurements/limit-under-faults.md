@@ -1,0 +1,77 @@
+# What does it cost to keep the limit through faults, and what still passes it?
+
+"Before" is the schedule in which time came first after a second loss, and in any job of over about 300 regions.
+
+## The full load, replayed
+
+Two recorded jobs on 400 machines, each replayed once for each row with `examples/replay.rs`. The first has room under its limit, and the second, an older one, has next to none.
+Where several machines go at once, they are a named rack. Each cell has the seconds and the replication.
+
+| Lost | `fresh-seed`, before | after | `four-lost`, before | after |
+|---|---|---|---|---|
+| None | 366, 1.719 | 366, 1.719 | 745, 1.945 | 757, 1.941 |
+| One in `search` | 378, 1.721 | 378, 1.721 | 760, 1.951 | 760, 1.950 |
+| One in `match` | 370, 1.724 | 370, 1.724 | 745, 1.948 | 745, 1.948 |
+| One in `refine` | 419, 1.726 | 419, 1.726 | 809, 1.953 | 1087, 1.944 |
+| One in `complete` | 446, 1.727 | 446, 1.727 | 857, 1.954 | 898, 1.947 |
+| One in `finish` | 454, 1.727 | 454, 1.727 | 847, 1.954 | 1130, 1.946 |
+| Eight at random, seed 1 | 489, 1.746 | 489, 1.739 | 985, 1.978 | 998, 1.978 |
+| Eight at random, seed 2 | 457, 1.700 | 462, 1.700 | 925, 1.976 | 926, 1.963 |
+| Eight at random, seed 3 | 492, 1.646 | 498, 1.643 | 952, 1.963 | 964, 1.969 |
+| Eight in turn, from `search` to `finish` | 629, 1.784 | 637, 1.776 | 1324, 2.003 | 1965, 1.989 |
+| Eight in turn, 10 s apart from `merge` on | 522, 1.810 | 524, 1.786 | 1018, 2.031 | 1299, 1.988 |
+| 8 at once in `search` | 380, 1.725 | 383, 1.726 | 780, 1.948 | 782, 1.956 |
+| 8 at once in `refine` | 428, 1.813 | 434, 1.772 | 879, 2.022 | 1206, 1.990 |
+| 8 at once in `complete` | 454, 1.820 | 459, 1.775 | 930, 2.020 | 1116, 1.994 |
+| 8 at once in `merge` | 467, 1.821 | 471, 1.776 | 957, 2.021 | 1231, 1.988 |
+| 20 at once in `search` | 408, 1.748 | 420, 1.750 | 799, 1.983 | 805, 1.991 |
+| 20 at once in `refine` | 441, 1.955 | 459, 1.861 | 887, 2.095 | 1031, 1.988 |
+| 20 at once in `complete` | 469, 1.984 | 489, 1.875 | 941, 2.112 | 1207, 1.991 |
+| 20 at once in `merge` | 482, 1.988 | 504, 1.879 | 964, 2.118 | 1263, 1.988 |
+
+Every replay now ends under 2. With room, that costs at most 5% of the time. Without, a job with one loss takes up to a third longer, since its scouts must leave the room for seven more, and one with eight up to half longer.
+
+## One fault in a small job
+
+A random search ran 9,600 simulated jobs of 4 to 9 hosts, each with one of 14 faults, under a limit 5% above the cost of a lost host. Eight passed that limit.
+Two of those were mended, by giving up the state that a task writes after its node has lost a file. The other six are open:
+
+| Fault | Over by | Where the bytes went |
+|---|---|---|
+| A node loses one file, in a job of undivided regions: twice | 0.10 and 0.30 | Part of a region's state stayed on that node, and each later task fetched it. |
+| A pause in such a job | 0.03 | The same. |
+| No host can reach one: twice | 0.09 and 0.10 | State was ordered from it, which counts even if the copy fails, and was then rebuilt. To prefer a rebuild for a node with broken links changed nothing. |
+| A slow node | Under 0.01 | An `index` that was cancelled and begun again. |
+
+## Two late losses among six hosts
+
+A region that is lost in the last round must read and send everything again. So with `R` equal regions, `m` rebuilds take a job of `r` to at least `r × (1 + m / R)`.
+That passes 2 for any plan once there are enough losses. A second copy of the state is no way out, since an index alone is about as large as its region's input.
+
+The second loss here is the host that has just rebuilt the first one's region. The data is 200,000 points of `ledger`, and each figure is one run.
+
+| Regions | Undisturbed | Rebuilds | Bound | Measured |
+|---|---|---|---|---|
+| 2 | 0.98 | 2 | 1.96 | 2.01 |
+| 3 | 1.11 | 2 | 1.85 | 1.86 |
+| 4 | 1.22 | 2 | 1.83 | 2.72, which we did not explain. The trial holds every `finish`, so sound owners may have seemed stuck. |
+| 6, the planner's choice | 1.39 | 3 | 2.08 | 2.18 before; 1.87 after, in a run that read only two regions' points again |
+
+So the usual plan cannot fit three rebuilds, but a plan on half of the hosts did fit this case. We did not make that the default: every job on a small cluster would leave half of its hosts idle, and a third loss would pass the limit all the same.
+A lower `--max-replication` buys that room.
+
+## A job that starts afresh
+
+After an upgrade to another format of tasks, or a restore, no file of the first run may be read. Every point must then be routed again, which is 0.6 to 0.8 in the jobs here even with one region.
+So no plan keeps the limit once the first run has spent over 1.2 to 1.4. Below that, the retry takes a leaner plan if one is at most three times as slow.
+
+## A stopped job's work on a host that leaves
+
+Notice and `drain` do not hand it over. We left that so, and did not measure it: a hand-over copies up to four times the host's share of the input, and making the files again about twice. The plan has room for the latter, for one host.
+A host that returns with its disk brings the work back.
+
+## Two parts of a search on one core
+
+The simulation's check of memory lets a second part wait on a node, on the claim that it holds only the shared index. `search` asks for that index before it allocates anything.
+`parts_that_share_a_lone_core_decode_their_index_once_and_get_past_it_one_at_a_time`, in `crates/runtime/tests/worker.rs`, now shows that a part waits there.
+A real worker of one core ran eight parts over 600,000 points, two at a time, and its resident memory rose from 385 to 388 MiB. That is weak evidence alone, since pages freed by `index` may have been used again.
