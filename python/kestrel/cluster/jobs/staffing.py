@@ -9,7 +9,7 @@ from kestrel import _native
 from kestrel.cluster.context import Context
 from kestrel.cluster.etcd import Entry, Get
 from kestrel.cluster.etcd.members import DESIRED_MEMBERS
-from kestrel.cluster.membership import HEAD_KEY
+from kestrel.cluster.membership import HEAD_KEY, NODES
 from kestrel.runtime.failure_detector import FailureDetector, LiveNode
 
 #: In a cluster this large, the coordinator, a member of etcd or Ray's head is work enough for a core.
@@ -25,6 +25,7 @@ _NEARLY_ALL = 0.9
 _REJOIN_SECONDS = 5.0
 #: After a restart of the whole cluster, it waits for the disks that hold its work until none has returned for this long.
 _RETURN_LULL_SECONDS = 20.0
+_PING_SECONDS = 1.0
 
 
 def wait_for_workers(detector: FailureDetector, period_scale: float, is_over: Callable[[], bool]) -> None:
@@ -60,19 +61,22 @@ def wait_for_rejoining(detector: FailureDetector, workers: int) -> None:
 def wait_for_disks(
     context: Context, detector: FailureDetector, progress: Entry, is_over: Callable[[], bool]
 ) -> None:
-    """Waits for the nodes that the job had at its last `progress`, if most of those that are up have restarted since.
+    """Waits for the nodes that the job had at its last `progress`, if this node has restarted since.
 
-    Machines do not boot in step, and a coordinator reads the receipts only once.
+    Machines do not boot in step, and a coordinator reads the receipts only once. A lease can outlast its machine, so only
+    a node that answers counts.
     """
+    own = context.etcd.get(NODES + context.node.name, fast=True)
+    if not own or own.created < progress.modified:
+        return
     gone = {name for how in ("lost", "left", "never_had") for name in progress.value.get(how, ())}
     had = {node.name for node in context.config.nodes.values() if gone.isdisjoint((node.name, node.host))}
     lull, last_return = min(_RETURN_LULL_SECONDS, context.config.settings.stall_seconds / 2), time.monotonic()
     while had and time.monotonic() - last_return < lull and not is_over():
-        live = detector.live_nodes()
-        if 2 * sum(each.member.incarnation < progress.modified for each in live.values()) > len(live):
-            return
-        if had & live.keys():
-            had, last_return = had - live.keys(), time.monotonic()
+        peers = [live.member.peer for name, live in detector.live_nodes().items() if name in had]
+        answers = detector.store.ping(peers, _PING_SECONDS)
+        if returned := {name for (name, _), answered in zip(peers, answers, strict=True) if answered}:
+            had, last_return = had - returned, time.monotonic()
         time.sleep(0.02)
 
 
