@@ -12,7 +12,7 @@ import threading
 import time
 
 from kestrel.cluster.etcd import Entry, Etcd, Leadership, Mirror, Put, Session, campaign
-from kestrel.cluster.host import ray_launch
+from kestrel.cluster.host import pulse, ray_launch
 from kestrel.cluster.membership import HEAD_KEY, Membership
 from kestrel.cluster.processes import ProcessRegistry
 from kestrel.core.system import wait_for_any
@@ -43,8 +43,6 @@ class RayHost:
         ray_launch.require_version(registry.config)
         self._env = ray_launch.environment(registry)
         self._head = Mirror(etcd, HEAD_KEY)
-        #: Whether leases are so long that the control hosts need `pulse`.
-        self.has_pulse = etcd.lease_seconds_min > self._settings.lease_seconds
 
     def follow(self) -> None:
         """Runs one raylet, until it dies (as it does when Ray declares it dead) or its head is replaced."""
@@ -78,8 +76,8 @@ class RayHost:
             # The last candidates go first: they hold no etcd member, so losing one costs less.
             self._stop.wait(0.1 * self._registry.config.control_hosts[::-1].index(host))
         head = {"host": host.name, "address": self._settings.ray_address or f"{host.ip}:{host.head_port}"}
-        head["has_pulse"] = self.has_pulse
-        with Session(self._etcd, self._settings.lease_seconds) as session:
+        head["has_pulse"] = True  # That of an earlier release has none, and a short lease.
+        with Session(self._etcd, max(self._settings.lease_seconds, pulse.HEAD_LEASE_SECONDS)) as session:
             if not (leadership := campaign(session, HEAD_KEY, head, self._stop)):
                 return
             log.info("this host is Ray's head, epoch %d", leadership.revision)

@@ -159,10 +159,9 @@ class HostSupervisor:
             else:
                 compactor = Compactor(self._config, catalog)
                 keep_running("compaction", compactor.step, stop, pause=2 * scale)
-            if ray.has_pulse:
-                keep_running(
-                    "pulse", lambda: pulse.keep(etcd, registry.host.name, settings.lease_seconds, stop), stop
-                )
+            keep_running(
+                "pulse", pulse.Pulse(etcd, registry.host.name, settings.lease_seconds, stop).keep, stop
+            )
             keep_running("head", ray.lead, stop)
         if not settings.ray_address:
             keep_running("raylet", ray.follow, stop)
