@@ -8,7 +8,7 @@
 
 **Fix.** A key counts only if it is that of the folder's `ca.pem`. Every message about a machine's secrets now advises `kestrel issue`.
 
-**What did not work.** To prefer `cert.pem` always would have broken an administrator's folder into which an issued one was copied.
+**What did not work.** To prefer `cert.pem` always would have broken an administrator's folder into which an issued one was copied. Our first fix refused to rotate a folder that had lost its key, as an independent check found.
 
 **Test.** `test_a_machine_uses_what_it_was_issued_although_it_has_the_revoked_key` in `tests/cluster/host/test_bad_peers.py`.
 

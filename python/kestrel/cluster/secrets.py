@@ -100,6 +100,11 @@ class Secrets:
 
     def identity(self, *addresses: str) -> tuple[str, str]:
         """A certificate and its key, in PEM, for a client or for a server at `addresses`."""
+        if not (self.has("cert.pem") or self.has("ca-key.pem")):
+            raise ConfigError(
+                f"{self.folder} has no certificate: `kestrel issue` this machine its folder again, "
+                "or if this is the administrator's and its key is lost, `kestrel rotate` it"
+            )
         if self.is_issued:
             return tuple(map(self.read, IDENTITY_FILES))
         names = list(dict.fromkeys([SERVER_NAME, "localhost", "127.0.0.1", *addresses]))

@@ -290,6 +290,6 @@ def ask(
 ) -> str:
     """`fetch` from the supervisor of one host. If that cannot be named, reached or trusted, it is just unavailable."""
     try:
-        return fetch(config, (host.address, host.port), path, body, timeout, calls)
+        return fetch(config, (host.whereabouts, host.port), path, body, timeout, calls)
     except AccessDeniedError as error:
         raise UnavailableError(str(error)) from None

@@ -36,6 +36,9 @@ def test_one_host_loses_its_name_and_another_returns_with_a_new_address(start_cl
     cluster = start_cluster(4)
     etcd = connect(cluster.config, patience=120)
     seat = members(cluster.config, etcd)["host1"].id
+    # The resolver takes this spelling, but no certificate has it. So members must be dialled by their numbers.
+    spelt = {name: replace(host, address="127.1") for name, host in cluster.config.hosts.items()}
+    connect(replace(cluster.config, hosts=spelt), patience=60).put("test", 0)
     crash(cluster, "host3")
     # A name with a space fails in the resolver itself, so no name server is asked.
     nameless = with_address(cluster, "host3", "lost host.invalid")
@@ -105,3 +108,11 @@ def test_a_host_that_nobody_would_trust_stays_off_and_asks_for_no_key(init, tmp_
     (machine.dir / "secrets/cert.pem").unlink()
     assert is_refused(machine)
     ProcessRegistry(machine.config, "host0").remove()
+
+
+def test_an_administrator_who_has_lost_the_key_can_rotate(init, tmp_path):
+    office = init(3)
+    (office.dir / "secrets/ca-key.pem").unlink()
+    assert "`kestrel rotate`" in office.kestrel("jobs", check=False).stderr
+    office.kestrel("rotate", office.dir)
+    office.kestrel("issue", office.dir, tmp_path / "client")

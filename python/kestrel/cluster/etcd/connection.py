@@ -10,12 +10,13 @@ from concurrent.futures import ThreadPoolExecutor
 from functools import cache, partial
 
 from kestrel import _native
-from kestrel.cluster.config import Config
+from kestrel.cluster.config import Config, Host
 from kestrel.cluster.errors import ConfigError, Unseconded
 from kestrel.cluster.etcd import majority
 from kestrel.cluster.etcd.client import PATIENCE_SECONDS, Etcd
 from kestrel.cluster.etcd.fence import Fence
 from kestrel.cluster.etcd.parts import DEFAULT_REQUEST_BYTES_MAX
+from kestrel.cluster.names import last_address, last_addresses
 from kestrel.cluster.secrets import REISSUE
 from kestrel.errors import KestrelError, UnavailableError
 
@@ -27,6 +28,8 @@ _FIND_SECONDS = 5.0
 #: How long a start waits for the user's own etcd, before it goes on without having counted the members.
 #: It outlasts an election that has to be repeated.
 _START_SECONDS = 6.0
+#: How often a client looks whether a member has a new address.
+_NAMES_SECONDS = 20
 #: Leases grow with the cluster, so that its renewals and checks cost etcd no more. See journal/designs/etcd-load.md.
 _LEASE_SECONDS_PER_HOST = 0.3
 #: Repair waits for a silent node's lease. Jobs do not.
@@ -54,6 +57,7 @@ def connect(config: Config, patience: float | None = None, fence: Fence | None =
 
 
 def _connect(config: Config, patience: float, fence: Fence) -> Etcd:
+    last_addresses(host.address for host in config.control_hosts)  # Together, in case each lookup is slow.
     if config.secrets.read_only:
         from kestrel.cluster.etcd.gateway import Gateway
 
@@ -147,20 +151,39 @@ def request_bytes_max(config: Config) -> int:
     return OUTSIDE_REQUEST_BYTES_MAX if config.settings.etcd_endpoints else OWN_REQUEST_BYTES_MAX
 
 
+def _urls(hosts: Sequence[Host]) -> list[str]:
+    return [host.url(host.etcd_port) for host in hosts]
+
+
+class _FollowsNames:
+    """Stands for a native client of the members' last known addresses, and makes another when one of those changes."""
+
+    def __init__(
+        self, config: Config, hosts: list[Host], urls: list[str], client: _native.EtcdClient
+    ) -> None:
+        self._config, self._hosts, self._urls, self._client = config, hosts, urls, client
+        self._due = time.monotonic() + _NAMES_SECONDS
+
+    def __getattr__(self, name: str) -> object:
+        if (now := time.monotonic()) >= self._due:
+            self._due = now + _NAMES_SECONDS
+            if (urls := _urls(self._hosts)) != self._urls:
+                self._urls, self._client = urls, connect_urls(self._config, urls, 0).client
+        return getattr(self._client, name)
+
+
 def connect_to(config: Config, hosts: Sequence[str], patience: float, fence: Fence | None = None) -> Etcd:
     """A client of just those members of the cluster's own etcd that run on `hosts`."""
     places = [config.host(name) for name in hosts]
-    # A client of several members may live for months, so it looks their names up whenever it connects.
-    by_name = [f"https://{host.address}:{host.etcd_port}" for host in places]
-    urls = by_name if len(hosts) > 1 else [host.url(host.etcd_port) for host in places]
-    etcd = connect_urls(config, urls, patience, fence)
+    etcd = connect_urls(config, urls := _urls(places), patience, fence)
+    if any(last_address(host.address) != host.address for host in places):
+        etcd.client = _FollowsNames(config, places, urls, etcd.client)
     etcd.lease_seconds_min = lease_for_size(config)
     if len(config.control_hosts) > 1:
         etcd.seconders = partial(_relayed, config)
     if len(hosts) > 1:
         each = [host for host in config.hosts.values() if host.name in hosts]
-        client_at = cache(lambda url: connect_urls(config, [url], 0).client)
-        etcd.member_clients = lambda: [client_at(host.url(host.etcd_port)) for host in each]
+        etcd.member_clients = cache(lambda: [connect_to(config, [host.name], 0).client for host in each])
     return etcd
 
 

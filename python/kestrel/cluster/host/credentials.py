@@ -65,7 +65,7 @@ def rotate(config: Config, *, read_only: bool) -> None:
         raise AccessDeniedError(
             f"{config.secrets.folder} lacks the full credential: rotate the folder that has it"
         )
-    if config.secrets.is_issued:
+    if config.secrets.has("cert.pem"):
         _require_authority(config)
     # A running process reads the authority's key afresh for each certificate, and would mix old and new.
     running = [name for name in config.hosts if any(ProcessRegistry(config, name).running())]
