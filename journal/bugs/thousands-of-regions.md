@@ -11,7 +11,11 @@ up to a million sections, and beyond that nearly every read would parse a whole 
 **Fix.** A scratch file packs its small blocks into pages of 8 KiB, and remembers only its pages and the runs of its keys. Each block still counts at the size that a store
 would give it, so reports are unchanged. With 300 regions on 1,000 points in 64 MiB, the peak fell from 127 MiB to 60, the interpreter included, and the CPU time from 40 s to 24.
 
-**Test.** `a_small_block_for_each_of_3000_regions_takes_few_entries` in `crates/runtime/src/local/scratch.rs`.
+That alone would leave nine million borders among the 3,000 regions. So a fixed count above 128 is also lowered to one region for 16 points, on every way in.
+The plan's first line and the report show the count that was used. In 8 dimensions the 3,000 points now end in 20 s, with a peak of 71 MiB.
+A refusal was the other option, but the result is the same with any count.
+
+**Test.** `a_small_block_for_each_of_3000_regions_takes_few_entries` in `crates/runtime/src/local/scratch.rs`, and `tests/local/test_many_regions.py`.
 
 **Cost.** A block under 8 KiB is copied twice more. No stored format changes, since scratch files end with their job.
 

@@ -37,8 +37,17 @@ use kestrel_search::{Cancelled, Index};
 use kestrel_task::{Files, JobSpec, Result, Stage, TaskError, TaskId, TaskOutput};
 pub use unplanned::{needs_no_plan, search_unplanned};
 
-/// The job as the planner is told of it, which is without its queries.
+/// A fixed count of regions is lowered until each has this many points. In a smaller region nearly every point is sent to
+/// every other region, so the job would take time with the square of their count, and gain nothing.
+const REGION_POINTS_MIN: u64 = 16;
+/// But it is not lowered below this count, whose borders take only seconds.
+const CHEAP_REGIONS_MAX: u64 = 128;
+
+/// The job as the planner is told of it: without its queries, and with no more regions than its points can fill.
 pub fn as_planned(spec: &JobSpec) -> JobSpec {
+    let regions_max = (spec.points / REGION_POINTS_MIN).max(CHEAP_REGIONS_MAX);
+    let regions = spec.regions.map(|regions| regions_max.min(regions.into()) as u32);
+    let spec = &JobSpec { regions, ..spec.clone() };
     spec.queries.map_or_else(|| spec.clone(), |queries| queries::points_alone(spec, queries))
 }
 
@@ -86,8 +95,8 @@ pub fn run(task: TaskId, spec: &JobSpec, files: &dyn Files) -> Result<TaskOutput
         Stage::Scores => scores::scores(context),
         Stage::Sample | Stage::Survey | Stage::Probe | Stage::Limit | Stage::Scan | Stage::Plan => {
             match spec.queries {
-                Some(set) => queries::plan(task, context, set),
-                None => kestrel_plan::run(task, spec, files),
+                Some(_) => queries::plan(task, context),
+                None => kestrel_plan::run(task, &as_planned(spec), files),
             }
         }
     }

@@ -26,7 +26,7 @@ use rustc_hash::FxHashMap;
 use crate::home::{build_index, store_rows};
 use crate::region::Segment;
 use crate::rows::{Group, group_rows, write_groups};
-use crate::{Context, ids};
+use crate::{Context, as_planned, ids};
 
 /// The planner prices a list for every point, which here has none. A small k keeps that from deciding the regions' size.
 const PLANNED_K_MAX: usize = 20;
@@ -58,12 +58,12 @@ pub fn points_alone(spec: &JobSpec, queries: QuerySet) -> JobSpec {
 }
 
 /// A task of round 0, which sees only the points.
-pub fn plan(task: TaskId, context: Context, queries: QuerySet) -> Result<TaskOutput> {
+pub fn plan(task: TaskId, context: Context) -> Result<TaskOutput> {
     let Context { spec, files, .. } = context;
     if spec.holds_queries(task.index) {
         return Ok(TaskOutput::default());
     }
-    let points_alone = points_alone(spec, queries);
+    let points_alone = as_planned(spec);
     let mut output =
         kestrel_plan::run_for(kestrel_plan::Lists::OfQueries { k: spec.k }, task, &points_alone, files)?;
     if let Some(plan) = &mut output.plan {

@@ -29,7 +29,12 @@ def add_job_options(parser: argparse.ArgumentParser) -> None:
     """Adds the flags that `job_options` reads, so that `knn`, `plan` and `run` take the same ones."""
     add = parser.add_argument_group("job options").add_argument
     add("--k", type=int, default=JobOptions.k, help="neighbours for each point (default: %(default)s)")
-    add("--regions", type=int, metavar="R", help="fix the number of regions, even past --max-replication")
+    add(
+        "--regions",
+        type=int,
+        metavar="R",
+        help="fix the number of regions, even past --max-replication; above 128, at most one for 16 points",
+    )
     add("--segments", type=int, metavar="S", help="fix how many indexes each region is stored as")
     add("--parts", type=int, metavar="P", help="fix how many tasks share each segment's searches")
     add(
