@@ -4,7 +4,7 @@ from types import SimpleNamespace
 
 import pytest
 from kestrel import errors
-from kestrel.cluster.catalog import catalog, datasets, keys, records
+from kestrel.cluster.catalog import catalog, keys, pins, records
 from kestrel.cluster.etcd import Delete, Modified, Put, connect
 from kestrel.cluster.jobs import client
 from kestrel.core.options import JobOptions
@@ -101,7 +101,7 @@ def test_a_purge_that_meets_a_damaged_record_spares_a_batch_that_a_job_has_pinne
     rig.client.drop("spared", "monday")
     record = rig.etcd.get(keys.dropped("spared", monday.folder))
     damage = rig.etcd.txn(then=[Put(record.key, record.value | {"added": 2**40})])
-    datasets.purge_dropped(rig.etcd)
+    pins.purge_dropped(rig.etcd)
     rig.etcd.txn([Modified(record.key, damage.revision)], [Put(record.key, record.value)])
 
     assert len(rig.client.run("spared", "spared", k=2, same_batches=True)) == 150
@@ -112,7 +112,7 @@ def purge_with_damage(rig, key: str, changes: dict) -> None:
     """The damage is then gone, as when its member is replaced, unless the purge has deleted the record."""
     record = rig.etcd.get(key)
     damage = rig.etcd.txn(then=[Put(key, record.value | changes)])
-    datasets.purge_dropped(rig.etcd)
+    pins.purge_dropped(rig.etcd)
     rig.etcd.txn([Modified(key, damage.revision)], [Put(key, record.value)])
 
 
@@ -210,7 +210,7 @@ def test_a_result_keeps_its_kept_columns_though_its_pin_is_damaged(rig, damaged)
     rig.client.run(name, name, k=2)
     rig.client.drop(name, "b")
     rig.etcd.txn(then=[Delete(pin) if damaged == "key" else Put(pin, {"folders": [batch.folder.title()]})])
-    datasets.purge_dropped(rig.etcd)
+    pins.purge_dropped(rig.etcd)
 
     assert outlasts_collection(rig, files)
     rig.kestrel("export", name, rig.folder / name)
@@ -253,7 +253,7 @@ def test_a_damaged_report_keeps_its_datasets_kept_columns_and_holds_up_nothing_e
     rig.etcd.txn(then=[Put(keys.report("report-a"), "garbled"), Delete(keys.pin("report-a", "report-a"))])
     for name in files:
         rig.client.drop(name, "b")
-    datasets.purge_dropped(rig.etcd)
+    pins.purge_dropped(rig.etcd)
 
     assert not rig.listed("batch-report-b")
     assert outlasts_collection(rig, files["report-a"])
@@ -337,7 +337,7 @@ def test_a_change_during_a_submission_is_not_taken_for_damage(rig, change, point
             rig.client.ingest(name, rig.points(20, 200), batch="wednesday")
         else:
             rig.client.drop(name, "tuesday")
-            datasets.purge_dropped(rig.etcd)
+            pins.purge_dropped(rig.etcd)
 
     client.submit(interrupted(rig, change_it), name, name, JobOptions(k=2))
     rig.until(lambda: not records.find(rig.etcd, name).is_active)

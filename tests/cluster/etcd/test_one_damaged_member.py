@@ -13,7 +13,7 @@ from pathlib import Path
 
 import pytest
 from kestrel import cli, errors
-from kestrel.cluster.catalog import catalog, datasets, keys, records
+from kestrel.cluster.catalog import catalog, datasets, keys, pins, records
 from kestrel.cluster.etcd import Etcd, Get, Put, connect, connect_to, corruption
 from kestrel.cluster.etcd.checksum import Unchecked
 from kestrel.cluster.etcd.members import DESIRED_MEMBERS, members
@@ -297,7 +297,7 @@ def test_a_drop_and_a_purge_that_read_two_damaged_revisions_take_no_batch_from_a
     rig, host, held = waiting_job(start_rig)
     make_tuesday_seem_later(rig, host)
     drop(asking_first(rig, host), "cards", ["tuesday"])
-    datasets.purge_dropped(asking_first(rig, host))
+    pins.purge_dropped(asking_first(rig, host))
     found = outcome(rig, held, host)
     assert found == (150, 3) or "etcd is damaged" in found
 

@@ -50,8 +50,17 @@ def test_it_has_the_same_rows_though_the_dataset_has_grown_and_leaves_nothing_be
     rig.until(lambda: old not in rig.folders_on_disks())
 
 
+def test_it_is_made_from_a_dropped_batch_that_it_holds_for_its_kept_columns(rig):
+    rows = committed(rig, "expired")
+    rig.client.drop("expired", "first")
+    for _ in range(2):
+        lose_a_file(rig, "expired")
+        assert run(rig, "expired").equals(rows)
+
+
 def test_it_is_not_made_from_a_batch_that_was_dropped(rig):
-    committed(rig, "dropped")
+    rig.client.ingest("dropped", rig.points(3000), batch="first")
+    run(rig, "dropped")
     rig.client.drop("dropped", "first")
     lose_a_file(rig, "dropped")
     with pytest.raises(errors.DataLostError, match="kestrel delete dropped"):

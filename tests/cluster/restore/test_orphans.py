@@ -6,7 +6,7 @@ from dataclasses import replace
 import pyarrow as pa
 import pytest
 from kestrel.cluster import membership
-from kestrel.cluster.catalog import datasets, keys
+from kestrel.cluster.catalog import datasets, keys, pins
 from kestrel.cluster.etcd import Delete, Put
 from kestrel.cluster.restore import orphans
 from kestrel.cluster.storage.drop import drop
@@ -60,7 +60,7 @@ class Story:
                 self.rig.path(node, path).unlink()
 
     def collect(self):
-        datasets.purge_dropped(self.rig.etcd)
+        pins.purge_dropped(self.rig.etcd)
         for node in membership.members(self.rig.etcd):
             self.rig.wait_for_a_collection(node)
 

@@ -6,7 +6,7 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 from kestrel import errors
-from kestrel.cluster.catalog import datasets
+from kestrel.cluster.catalog import pins
 
 K, NIGHT_ROWS = 5, 2000
 KEEP = ["night", "card"]
@@ -65,7 +65,7 @@ def test_tonights_cards_are_ranked_against_the_window(rig, window, tmp_path):
 def test_a_result_keeps_its_columns_after_the_window_rolls(rig, window, tmp_path):
     run(rig, "rolled", KEEP)
     rig.client.drop("rolled", "n0")
-    datasets.purge_dropped(rig.etcd)
+    pins.purge_dropped(rig.etcd)
     (result := rig.client.result("rolled")).export(tmp_path / "out")
     assert (
         pq.read_table(tmp_path / "out").sort_by("id").to_pylist()
@@ -73,7 +73,7 @@ def test_a_result_keeps_its_columns_after_the_window_rolls(rig, window, tmp_path
     )
     assert result.to_numpy().outliers(9) == kestrel.outliers(tmp_path / "out", 9) == result.outliers(9)
     rig.client.delete("rolled")
-    datasets.purge_dropped(rig.etcd)
+    pins.purge_dropped(rig.etcd)
     assert not rig.etcd.list("dropped/rolled/")
 
 

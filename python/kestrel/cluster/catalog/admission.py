@@ -3,7 +3,7 @@
 A dataset's live batches decide its columns, its features and its kind of id. `admit` compares a candidate with them,
 and its `Vacancy` holds only until something happens that could change the verdict:
 
-- The dataset's record is written. Every drop does that, and so does a batch of a `_Shape` that is new to the dataset.
+- The dataset's record is written. Every drop does that, and so does a batch of a `Shape` that is new to the dataset.
 - A batch is recorded that has the same name, the same digest, or one of the same `Batch.row_marks`.
 
 So slices that are alike, and have different rows, never make each other try again.
@@ -14,10 +14,10 @@ from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass
 from typing import NamedTuple
 
-from kestrel.cluster.catalog import catalog, keys
+from kestrel.cluster.catalog import catalog, keys, summary
 from kestrel.cluster.catalog.manifest import Batch, Manifest, sign_conflict
-from kestrel.cluster.etcd import Absent, Clause, Created, Etcd, Get, Put, Unchanged
-from kestrel.core.result_format import ENGINE_ID_TYPE
+from kestrel.cluster.catalog.summary import Shape
+from kestrel.cluster.etcd import Absent, Clause, Created, Etcd, Get, Outcome, Put, Unchanged
 from kestrel.errors import ConflictError, InputError, KestrelError
 from kestrel.io.columns import line_up
 
@@ -42,27 +42,6 @@ class Candidate(NamedTuple):
     checks_ids: bool = True
     #: Says how a live batch has some of its rows, where only the rows show that and the records do not.
     overlap: Callable[[Batch], str | None] = lambda _: None
-
-
-class _Shape(NamedTuple):
-    """All that decides whether batches of different rows can share a dataset."""
-
-    dim: int
-    metric: str
-    kept: tuple[tuple[str, str], ...]
-    features: tuple[str, ...]
-    key: str | None
-    #: In words, where a batch without a key has its ids from. Empty if that is not known, or fits either.
-    ids: str
-    id_type: str
-    has_negative_ids: bool
-
-    @classmethod
-    def of(cls, batch: Batch) -> "_Shape":
-        has_ids = batch.has_own_ids or batch.id_type != ENGINE_ID_TYPE
-        ids = "no ids" if batch.lacks_ids else "integer ids" if has_ids else ""
-        columns = batch.dim, batch.metric, tuple(sorted(batch.kept.items())), batch.features
-        return cls(*columns, batch.key, ids, batch.id_type, batch.has_negative_ids)
 
 
 @dataclass(frozen=True)
@@ -90,6 +69,7 @@ class Vacancy:
         return [
             *self.writes,
             Put(batch_key, batch.encode()),
+            Put(keys.recent(self.dataset, batch.folder), batch.encode()),
             *(Put(key, batch.name) for key in catalog.content_keys(self.dataset, batch)),
             *catalog.seal_folder(batch.folder, manifest, [batch_key]),
         ]
@@ -100,10 +80,8 @@ def admit(etcd: Etcd, dataset: str, candidate: Candidate) -> Batch | Vacancy:
     batch = candidate.batch
     by_digest, *by_rows = catalog.content_keys(dataset, batch)
     record_key, own_keys = keys.dataset(dataset), (keys.batch(dataset, batch.name), by_digest)
-    gets = [Get(record_key), Get(keys.batch(dataset), prefix=True), *map(Get, own_keys)]
-    outcome = catalog.read(etcd, [*gets, *catalog.LastRestore.GETS])
-    record, entries, namesake, twin, *restores = outcome.reads
-    live = [Batch.decode(entry.value) for entry in entries]
+    live, outcome = bearing_on(etcd, dataset, candidate, [*map(Get, own_keys), *catalog.LastRestore.GETS])
+    record, namesake, twin, *restores = outcome.reads
     for other, error in objections(dataset, live, candidate):
         if error:
             raise error
@@ -116,20 +94,43 @@ def admit(etcd: Etcd, dataset: str, candidate: Candidate) -> Batch | Vacancy:
     conditions = [Created(record_key, record[0].created if record else 0), *map(Absent, own_keys)]
     conditions += [Unchanged(key, revision, prefix=False) for key in (record_key, *by_rows)]
     first = {"dim": batch.dim, "metric": batch.metric, "kept": batch.kept, "slots_dropped": 0}
-    is_new_shape = _Shape.of(batch) not in map(_Shape.of, live)
+    is_new_shape = Shape.of(batch) not in map(Shape.of, live)
     writes = [Put(record_key, record[0].value if record else first)] if is_new_shape else []
     ordinal = catalog.LastRestore.of(*restores).generation, outcome.revision
     return Vacancy(dataset, conditions, writes, features_of(live) or batch.features, ordinal)
 
 
+def bearing_on(
+    etcd: Etcd, dataset: str, candidate: Candidate, also: Sequence[Clause] = ()
+) -> tuple[list[Batch], Outcome]:
+    """Enough of the live batches to raise one of the `objections`, if any would. The outcome is as `summary.read` gives it.
+
+    Where all have the candidate's kind of id, those are one of each shape, and any with its name or its contents.
+    """
+    batch = candidate.batch
+    if not batch.lacks_ids:
+        named = [Get(key) for key in catalog.content_keys(dataset, batch)]
+        known, outcome = summary.read(etcd, dataset, [*also, *named])
+        if known.is_indexed and all(each.key == batch.key and not each.lacks_ids for each in known.samples):
+            names = {
+                batch.name,
+                *(str(entry.value) for found in outcome.reads[-len(named) :] for entry in found),
+            }
+            gets = [Get(keys.dataset(dataset)), *(Get(keys.batch(dataset, name)) for name in names)]
+            record, *rivals = catalog.read(etcd, gets).reads
+            if record == outcome.reads[0]:  # Otherwise one of them may just have been dropped.
+                found = [*known.samples, *summary.decoded([entry for each in rivals for entry in each])]
+                live = sorted({each.name: each for each in found}.values(), key=lambda each: each.name)
+                return live, outcome._replace(reads=outcome.reads[: -len(named)])
+    outcome = catalog.read_many(
+        etcd, [Get(keys.dataset(dataset)), *also, Get(keys.batch(dataset), prefix=True)]
+    )
+    return summary.decoded(outcome.reads.pop()), outcome
+
+
 def features_of(batches: Sequence[Batch]) -> tuple[str, ...]:
     """The names that these batches of one dataset give their coordinates. Empty if none has any."""
     return next((batch.features for batch in batches if batch.features), ())
-
-
-def one_of_each_shape(batches: Sequence[Batch]) -> list[Batch]:
-    """The few batches that stand for all of these, as far as `misfits` goes."""
-    return list({_Shape.of(batch): batch for batch in batches}.values())
 
 
 def objections(
@@ -165,9 +166,9 @@ def objections(
 
 def misfits(dataset: str, live: Sequence[Batch], batch: Batch) -> Iterator[tuple[Batch, InputError]]:
     """The objections that the columns alone raise, and that are therefore known before a row is read."""
-    verdicts: dict[_Shape, InputError | None] = {}
+    verdicts: dict[Shape, InputError | None] = {}
     for other in live:
-        if (shape := _Shape.of(other)) not in verdicts:
+        if (shape := Shape.of(other)) not in verdicts:
             verdicts[shape] = _misfit(dataset, other, batch)
         if error := verdicts[shape]:
             yield other, error
@@ -230,7 +231,7 @@ def _other_ids(dataset: str, live: Sequence[Batch], batch: Batch) -> Iterator[tu
     """
 
     def kind(each: Batch) -> str:
-        return f"the key {each.key!r}" if each.key else _Shape.of(each).ids
+        return f"the key {each.key!r}" if each.key else Shape.of(each).ids
 
     own = kind(batch)
     if own and own in map(kind, live):

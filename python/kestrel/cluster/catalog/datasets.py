@@ -1,17 +1,17 @@
 """Datasets and their batches: listing, recording and dropping."""
 
-import logging
 import re
 from collections import defaultdict
-from collections.abc import Iterable
 from dataclasses import dataclass, replace
-from functools import cache
 
-from kestrel.cluster.catalog import catalog, keys, records
-from kestrel.cluster.catalog.manifest import Batch, Result, oldest_first
+from kestrel import _native
+from kestrel.cluster.catalog import catalog, keys
+from kestrel.cluster.catalog.manifest import Batch, oldest_first
+from kestrel.cluster.catalog.pins import Pins
 from kestrel.cluster.errors import Garbled, Inconsistent
 from kestrel.cluster.etcd import (
     Clause,
+    Count,
     Delete,
     Entry,
     Etcd,
@@ -19,12 +19,8 @@ from kestrel.cluster.etcd import (
     Modified,
     Put,
     Unchanged,
-    majority,
 )
-from kestrel.cluster.packing import unpack
 from kestrel.errors import ConflictError, DataLostError, InputError, NotFoundError
-
-log = logging.getLogger(__name__)
 
 _NAME = re.compile(r"[A-Za-z0-9][A-Za-z0-9._-]{0,63}")
 #: Only a dataset's name is part of a file's, so a job or a batch may be named by one of Airflow's run ids.
@@ -80,7 +76,7 @@ def list_batches(etcd: Etcd, dataset: str) -> list[Batch]:
 
 def recorded_batches(etcd: Etcd, dataset: str) -> list[Batch]:
     """The same without the check, for drops and adoptions, which may be what mends the dataset."""
-    return _oldest_first(dataset, etcd.list(keys.batch(dataset)))
+    return _oldest_first(dataset, _live_records(etcd, dataset))
 
 
 def census(etcd: Etcd, dataset: str, *, lets_ingests_pass: bool) -> tuple[dict, list[Clause]]:
@@ -117,7 +113,7 @@ def _read_and_check(etcd: Etcd, dataset: str | None) -> tuple[list[Entry], int]:
     prefixes = (keys.BATCHES, keys.DROPPED) if is_all else (keys.batch(dataset), keys.dropped(dataset))
     gets = [Get(key, prefix=True) for key in prefixes]
     gets.append(Get(keys.manifest(catalog.batch_purpose(dataset or "")), prefix=True, keys_only=True))
-    outcome = catalog.read(etcd, gets)
+    outcome = catalog.read_many(etcd, gets)
     live, dropped, manifests = outcome.reads
     groups = defaultdict(lambda: {"manifests": [], "live": [], "dropped": []})
     for entry in manifests:
@@ -138,13 +134,13 @@ def _oldest_first(dataset: str, records: list[Entry]) -> list[Batch]:
     return oldest_first(replace(Batch.decode(entry.value), added=entry.created) for entry in entries)
 
 
-def batches_so_far(etcd: Etcd, dataset: str) -> tuple[list[Batch], Clause]:
-    """The live batches, if there are any, and the condition that none has been added since."""
-    outcome = catalog.read(etcd, [Get(keys.batch(dataset), prefix=True)])
-    (live,) = outcome.reads
-    # A damaged revision may seem to lie in the future, and the condition would then never hold.
-    revision = max([outcome.revision, *(entry.modified for entry in live)])
-    return [Batch.decode(entry.value) for entry in live], Unchanged(keys.batch(dataset), revision)
+def batches_so_far(etcd: Etcd, dataset: str) -> list[Batch]:
+    """Like `recorded_batches`, but a dataset that does not exist has none."""
+    return _oldest_first(dataset, live) if (live := _live_records(etcd, dataset)) else []
+
+
+def _live_records(etcd: Etcd, dataset: str) -> list[Entry]:
+    return catalog.read_many(etcd, [Get(keys.batch(dataset), prefix=True)]).reads[0]
 
 
 def default_name(digest: str) -> str:
@@ -153,129 +149,43 @@ def default_name(digest: str) -> str:
     return digest[:16]
 
 
-def drop_exactly(etcd: Etcd, dataset: str, chosen: list[Batch]) -> list[Batch]:
-    """Drops batches that `list_batches` gave, and none that has taken the name of one since."""
+def drop_exactly(etcd: Etcd, dataset: str, chosen: list[Batch], note: str | None = None) -> None:
+    """Drops batches that `list_batches` gave, and none that has taken the name of one since.
+
+    That may take several transactions. The key `note` exists from the first of them until the last.
+    """
     writes_each = 2 + max((len(catalog.content_keys(dataset, batch)) for batch in chosen), default=0)
     for start in range(0, len(chosen), step := _WRITES_AT_ONCE // writes_each):
-        while not _try_drop(etcd, dataset, chosen[start : start + step]):
+        notes = [] if not note else [Put(note, True)] if start + step < len(chosen) else [Delete(note)]
+        while not _try_drop(etcd, dataset, chosen[start : start + step], notes):
             pass
-    return chosen
+        _native.failpoint("drop.after_step")
 
 
-def _try_drop(etcd: Etcd, dataset: str, chosen: list[Batch]) -> bool:
-    outcome = catalog.read(etcd, [Get(keys.dataset(dataset)), Get(keys.batch(dataset), True)])
-    live = {entry.key: entry.created for entry in outcome.reads[1]}
-    stored = {entry.key: entry.value for entry in outcome.reads[1]}
-    chosen = [batch for batch in chosen if live.get(keys.batch(dataset, batch.name)) == batch.added]
+def _try_drop(etcd: Etcd, dataset: str, chosen: list[Batch], notes: list[Clause]) -> bool:
+    gets = [Get(keys.dataset(dataset)), Count(keys.batch(dataset))]
+    outcome = catalog.read(etcd, gets + [Get(keys.batch(dataset, batch.name)) for batch in chosen])
+    live = {entry.key: entry for found in outcome.reads[2:] for entry in found}
+    added = {key: entry.created for key, entry in live.items()}
+    chosen = [batch for batch in chosen if added.get(keys.batch(dataset, batch.name)) == batch.added]
     if not chosen:
         return True
     # Every drop writes the dataset's key, so this one comparison shuts out all others.
-    (record,) = outcome.reads[0]
+    (record,), (count,) = outcome.reads[:2]
     when, then = [Modified(record.key, record.modified)], [catalog.REMOVAL]
     for batch in chosen:
         then += map(Delete, (keys.batch(dataset, batch.name), *catalog.content_keys(dataset, batch)))
         # Not `encode`: it would give a field whose name is damaged its default, and so hide the damage.
-        value = stored[keys.batch(dataset, batch.name)] | {"added": batch.added}
+        value = live[keys.batch(dataset, batch.name)].value | {"added": batch.added}
         then.append(Put(keys.dropped(dataset, batch.folder), value))
-    if len(chosen) == len(live):
+    if len(chosen) == count.value:
         when.append(Unchanged(keys.batch(dataset), outcome.revision))
-        then.append(Delete(record.key))
+        then += [Delete(record.key), Delete(keys.summary(dataset))]
+        then += [Delete(keys.dropping(dataset), prefix=True), Delete(keys.recent(dataset), prefix=True)]
     else:
         slots = record.value["slots_dropped"] + sum(batch.shards for batch in chosen)
-        then.append(Put(record.key, record.value | {"slots_dropped": slots}))
+        then += [Put(record.key, record.value | {"slots_dropped": slots}), *notes]
     return etcd.txn(when, then, idempotent=True).succeeded
-
-
-def purge_dropped(etcd: Etcd) -> None:
-    """Gives up the folders of dropped batches that no job pins.
-
-    Anyone may do this at any time. A job's later pin is later than the drop, and cannot want the batch.
-    An orphan's can, so a new pin puts the purge off until the next call. And after a restore, kept columns
-    stay until the nodes have reported the orphans that may read them.
-    """
-    if not etcd.list(keys.DROPPED, fast=True):
-        return
-    gets = [Get(key, prefix=True) for key in (keys.DROPPED, keys.PINS, keys.UNHEARD)]
-    outcome = catalog.read(etcd, gets)
-    dropped, pins, unheard = outcome.reads
-    reported = cache(lambda dataset: _pin_again(etcd, dataset, pins))
-    jobs = cache(lambda: etcd.list(keys.JOBS))
-    for entry in dropped:
-        batch, dataset = Batch.decode(entry.value), entry.key.split("/")[1]
-        is_damaged = entry.key != keys.dropped(dataset, batch.folder)
-        if is_damaged or (batch.kept and catalog.unheard_hosts(unheard)):
-            continue
-        if not _is_held(entry, pins) and not _was_given_to_a_job(etcd, entry, pins, jobs()):
-            if batch.kept and ((folders := reported(dataset)) is None or batch.folder in folders):
-                continue
-            if _do_other_members_object(etcd, entry, jobs()):
-                continue
-            writes = [Delete(entry.key), *catalog.discard_folder(batch.folder)]
-            unchanged = [Modified(entry.key, entry.modified), Unchanged(keys.pin(dataset), outcome.revision)]
-            etcd.txn(unchanged, writes, idempotent=True)
-
-
-def _do_other_members_object(etcd: Etcd, dropped: Entry, jobs: list[Entry]) -> bool:
-    """Two damaged revisions in one member could pass both checks, and a purge would leave no trace of the batch."""
-    dataset = dropped.key.split("/")[1]
-    waiting = (job for job in jobs if job.value.get("state") != "committed")
-    if not any(job.value.get("dataset") == dataset for job in waiting):
-        return False
-
-    def is_given(member: Etcd) -> bool:
-        gets = [Get(dropped.key), Get(keys.pin(dataset), prefix=True), Get(keys.JOBS, prefix=True)]
-        found, pins, jobs = catalog.read(member, gets).reads
-        return any(_was_given_to_a_job(member, entry, pins, jobs) for entry in found)
-
-    return majority.answer(etcd, is_given, own=False) is not False
-
-
-def _was_given_to_a_job(etcd: Etcd, dropped: Entry, pins: list[Entry], jobs: list[Entry]) -> bool:
-    """Whether a job that has yet to commit may have been pinned while this batch was live.
-
-    This trusts none of the revisions that `_holds` compares. A purge outlasts the damaged member that misled it,
-    and the job would then leave the batch out.
-    """
-    batch, dataset = Batch.decode(dropped.value), dropped.key.split("/")[1]
-    if batch.added == catalog.NEVER or not (manifest := etcd.get(keys.manifest(batch.folder))):
-        return False
-    pin_at = {pin.key: pin for pin in pins}
-
-    def may_hold(job: Entry) -> bool:
-        pin = pin_at.get(keys.pin(dataset, job.key.removeprefix(keys.JOBS)))
-        if pin and catalog.is_pin_of(pin, job):
-            return manifest.created < pin.created < dropped.modified
-        # Any write of the job's record may have renewed the pin.
-        return manifest.created < job.modified and job.created < dropped.modified
-
-    return any(
-        job.value.get("dataset") == dataset
-        and job.value.get("state") != "committed"
-        and not job.value.get("is_unpinned")
-        and may_hold(job)
-        for job in jobs
-    )
-
-
-def _pin_again(etcd: Etcd, dataset: str, pins: list[Entry]) -> set[str] | None:
-    """Mends each pin that differs from its result's report. One damaged pin must not cost a result its kept columns.
-
-    Returns the folders that the reports name, or None if one cannot be read, and so may name any.
-    """
-    folders, values = set(), {pin.key: pin.value for pin in pins}
-    for result in (Result.decode(entry.value) for entry in etcd.list(keys.RESULTS)):
-        if result.dataset != dataset or not (stored := etcd.get(keys.report(result.job))):
-            continue
-        try:
-            report = unpack(stored.value)
-        except Garbled:
-            log.warning("the report of job %s is damaged, so dropped batches stay for it", result.job)
-            return None
-        for pin in catalog.pin_kept_columns(keys.pin(dataset, result.job), report):
-            folders.update(report["batch_folders"])
-            if pin != Put(pin.key, values.get(pin.key)):
-                etcd.txn([Modified(stored.key, stored.modified)], [pin], idempotent=True)
-    return folders
 
 
 def check_retry(etcd: Etcd, dataset: str, job: str, *, same_batches: bool) -> list[Clause]:
@@ -285,7 +195,7 @@ def check_retry(etcd: Etcd, dataset: str, job: str, *, same_batches: bool) -> li
     """
     gets = [Get(keys.pin(dataset, job)), Get(keys.dropped(dataset), True), *catalog.LastRestore.GETS]
     pins, dropped, *restores = (outcome := catalog.read(etcd, gets)).reads
-    held = [Batch.decode(entry.value) for entry in dropped if _is_held(entry, pins)]
+    held = [Batch.decode(entry.value) for entry in filter(Pins(pins).hold, dropped)]
     if only := {folder for pin in pins for folder in pin.value.get("only", ())}:
         held = [batch for batch in held if batch.folder in only]
     afresh = f"`kestrel delete {job}`, and run it again on the batches that there are now"
@@ -322,30 +232,3 @@ def _came_before_a_restore(etcd: Etcd, dataset: str, pin: Entry, restore: catalo
         ):
             return batch.name
     return None
-
-
-def dropped_and_unread(etcd: Etcd) -> set[str]:
-    """The folders of dropped batches that no result reads, nor any job that is queued or running.
-
-    They stay only in case a job that has stopped is run again. A restore can bring that job back without them.
-    """
-    gets = [Get(key, prefix=True) for key in (keys.DROPPED, keys.PINS, keys.JOBS)]
-    dropped, pins, jobs = etcd.txn(then=gets, fast=True).reads
-    stopped = {
-        keys.pin(job.value["dataset"], job.key.removeprefix(keys.JOBS))
-        for job in jobs
-        if job.value["state"] not in records.ACTIVE
-    }
-    readers = [pin for pin in pins if "folders" in pin.value or pin.key not in stopped]
-    return {entry.value["folder"] for entry in dropped if not _is_held(entry, readers)}
-
-
-def _is_held(dropped: Entry, pins: Iterable[Entry]) -> bool:
-    batch, of_dataset = Batch.decode(dropped.value), keys.pin(dropped.key.split("/")[1])
-    return any(pin.key.startswith(of_dataset) and _holds(pin, batch, dropped.created) for pin in pins)
-
-
-def _holds(pin: Entry, batch: Batch, dropped_at: int) -> bool:
-    if "folders" in pin.value:
-        return batch.folder in pin.value["folders"]
-    return batch.added < pin.created < dropped_at

@@ -19,6 +19,9 @@ its manifest without being discarded, is not dead but an *orphan*: see `orphans`
     datasets/DATASET            the ring slots that dropped batches had; its revision guards `admission`
     batches/DATASET/BATCH       an acknowledged batch
     contents/DATASET/DIGEST     the name of the batch that holds these very points, or these rows under any numbers
+    summaries/DATASET           what an ingest needs to know of all the batches up to some revision; see `summary`
+    recent/DATASET/FOLDER       a copy of the record of a batch that the summary may lack
+    dropping/DATASET/NAMES      a drop of the batches whose names have this fingerprint has begun, and has not ended
     dropped/DATASET/FOLDER      a dropped batch, for as long as a pin needs it
     pins/DATASET/JOB            a snapshot: the batches that were live when this key was created, their fingerprint, and the job's k;
                                 once the job has committed, the folders that hold its kept columns
@@ -151,6 +154,21 @@ def batch(dataset: str, name: str = "") -> str:
 def content(dataset: str, digest: str = "") -> str:
     """The key that finds a batch by its points; without `digest`, the prefix for the dataset."""
     return f"{CONTENTS}{dataset}/{digest}"
+
+
+def summary(dataset: str) -> str:
+    """The key of the sum of a dataset's batches."""
+    return f"summaries/{dataset}"
+
+
+def recent(dataset: str, folder: str = "") -> str:
+    """The key of a batch that the summary may lack; without `folder`, the prefix for the dataset."""
+    return f"recent/{dataset}/{folder}"
+
+
+def dropping(dataset: str, fingerprint: str = "") -> str:
+    """The key of a drop that is under way; without `fingerprint`, the prefix for the dataset."""
+    return f"dropping/{dataset}/{fingerprint}"
 
 
 def dropped(dataset: str, folder: str = "") -> str:

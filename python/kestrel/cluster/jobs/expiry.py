@@ -8,9 +8,9 @@ from kestrel.cluster.catalog.records import JOBS, Job
 from kestrel.cluster.etcd import Etcd
 from kestrel.cluster.jobs import client
 from kestrel.cluster.jobs.window import Window
-from kestrel.cluster.storage.drop import drop
+from kestrel.cluster.storage.drop import drop_chosen
 from kestrel.core.batch_order import date_of
-from kestrel.errors import InputError, NotFoundError
+from kestrel.errors import InputError
 
 
 def expire(
@@ -29,22 +29,16 @@ def expire(
         raise InputError("say what is too old, with --batches-before DATE, --jobs-before DATE or both")
     batches_kept, jobs_kept = Window.of(batches_before, None), Window.of(jobs_before, None)
     datasets.check_name("dataset", dataset)
-    dated = [batch.name for batch in datasets.batches_so_far(etcd, dataset)[0] if date_of(batch.name)]
-    old = [name for name in dated if not batches_kept.includes(name)]
+    dated = [batch for batch in datasets.batches_so_far(etcd, dataset) if date_of(batch.name)]
+    old = [batch for batch in dated if not batches_kept.includes(batch.name)]
     if old and old == dated and not allow_empty:
         raise InputError(
-            f"every dated batch of dataset {dataset} is before {batches_before}, and the newest is {max(dated)}: "
+            f"every dated batch of dataset {dataset} is before {batches_before}, and the newest is {dated[-1].name}: "
             "check the date, or pass --allow-empty (`allow_empty=True` in Python) to drop them all"
         )
     for job in sorted(map(Job.decode, etcd.list(JOBS)), key=lambda job: job.pinned):
         if job.dataset == dataset and not jobs_kept.includes(job.id) and client.delete_exactly(etcd, job):
             yield f"deleted job {job.id}"
-    while old:
-        try:
-            yield from (f"dropped batch {batch.name}" for batch in drop(etcd, dataset, old))
-            return
-        except NotFoundError:  # Another client has dropped some of them meanwhile.
-            live = {batch.name for batch in datasets.batches_so_far(etcd, dataset)[0]}
-            if live.issuperset(old):
-                raise
-            old = [name for name in old if name in live]
+    if old:
+        drop_chosen(etcd, dataset, old)
+        yield from (f"dropped batch {batch.name}" for batch in old)

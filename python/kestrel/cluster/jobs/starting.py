@@ -4,7 +4,6 @@ Nothing here deletes a result. One that is out of date, or has lost a file, stay
 Each step is one transaction that compares the records on which it was decided, and is decided anew if that fails.
 """
 
-import contextlib
 import time
 from collections.abc import Iterable
 from dataclasses import asdict, dataclass, replace
@@ -13,6 +12,7 @@ from typing import Any
 from kestrel._native import StoreClient
 from kestrel.cluster import membership
 from kestrel.cluster.catalog import catalog, datasets, records
+from kestrel.cluster.catalog.manifest import is_shard
 from kestrel.cluster.catalog.records import JOBS, Job
 from kestrel.cluster.copy_check import ONE_COPY, Finding, Verdict, check_folder
 from kestrel.cluster.errors import Garbled, Unknown
@@ -174,28 +174,36 @@ class _Attempt:
         folders: list[str] = report.get("batch_folders", [])
         if has_first_scores(report):
             obstacle = "its scores are of an earlier release's definition"
-        elif not folders or not self._batches_within_reach(job.dataset).issuperset(folders):
+        elif not folders or not self._are_within_reach(job.dataset, folders, bool(report.get("kept"))):
             obstacle = "a batch of it was dropped or cannot be read"
         else:
             return folders
-        remedy = f"`kestrel delete {job.id}` and run it again"
         if finding.verdict is Verdict.LOST:
             raise DataLostError(
-                f"job {job.id} has committed, but every copy of a part of its result is gone, and {obstacle}; {remedy}"
+                f"job {job.id} has committed, but every copy of a part of its result is gone, and {obstacle}; "
+                f"`kestrel delete {job.id}` and run it again"
             )
         nodes = " or ".join(finding.silent[:5]) or "the nodes that may have it"
         raise UnavailableError(
             f"job {job.id} has committed, but a part of its result cannot be read from {nodes}, and {obstacle}: "
-            f"start them and try again, or if they are gone for good, {remedy}"
+            "start them and try again, or run a job under another id"
         )
 
-    def _batches_within_reach(self, dataset: str) -> set[str]:
-        """The folders of the live batches whose shards each have a holder that is up. The remake is what reads them."""
-        with contextlib.suppress(NotFoundError):
-            now, members = catalog.snapshot(self._etcd, dataset), membership.members(self._etcd).keys()
-            cut_off = {shard.folder for shard in now.shards if members.isdisjoint(shard.file.nodes)}
-            return {batch.folder for batch in now.batches} - cut_off
-        return set()
+    def _are_within_reach(self, dataset: str, folders: list[str], are_held: bool) -> bool:
+        """Whether each shard of these batches has a holder that is up. The remake is what reads them.
+
+        Dropped batches will do only if they `are_held` by the result, as they are for its kept columns.
+        """
+        if not (
+            are_held or {batch.folder for batch in datasets.batches_so_far(self._etcd, dataset)} >= {*folders}
+        ):
+            return False
+        located, members = (
+            catalog.locate_batches(self._etcd, dataset, folders),
+            membership.members(self._etcd).keys(),
+        )
+        shards = (file for files in located.values() for file in filter(is_shard, files))
+        return len(located) == len(folders) and not any(members.isdisjoint(shard.nodes) for shard in shards)
 
     def _queue(self, job: Job, remakes_from: list[str] | None = None) -> Job | None:
         request = self._request

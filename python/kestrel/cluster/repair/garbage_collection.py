@@ -5,8 +5,10 @@ or record is no leave to delete what was once sealed: etcd may have been damaged
 Spare copies of durable files are different, and are `repair`'s. See journal/designs/garbage-collection.md.
 """
 
+import contextlib
 import logging
 from collections.abc import Callable, Iterator, Sequence
+from functools import lru_cache
 
 from kestrel import _native
 from kestrel.cluster.catalog import keys
@@ -34,7 +36,8 @@ def collect(etcd: Etcd, disk: Disk, listing: Listing, holdings: Holdings, labels
             unsealed.append(folder)
             continue
         for scratch in labels.sift(folder, holdings.scratch(folder, found.keys())):
-            disk.delete(f"{folder}/{scratch}")
+            with _passing_over(folder):
+                disk.delete(f"{folder}/{scratch}")
     # Nearly all belong to a running job. A quick read clears those without touching the Raft log.
     closed = [folder for folder, *in_use in _read(etcd, unsealed, _IN_USE, fast=True) if not any(in_use)]
     orphans, kinds = [], (keys.discarded, keys.sealed, keys.known, *_IN_USE)
@@ -54,8 +57,23 @@ def _delete(etcd: Etcd, disk: Disk, folder: str) -> None:
     """Asks once more at the last moment. Deleting the folders before it took time, in which a restore may have come."""
     _native.failpoint("collect.before_delete")
     if not any(etcd.txn(then=[Get(key(folder), keys_only=True) for key in _IN_USE], fast=True).reads):
-        disk.unlink(folder)
-        log.info("collected %s", folder)
+        with _passing_over(folder):
+            disk.unlink(folder)
+            log.info("collected %s", folder)
+
+
+@contextlib.contextmanager
+def _passing_over(folder: str) -> Iterator[None]:
+    """A file that the disk will not delete keeps no other here, nor the node from joining. The next pass tries again."""
+    try:
+        yield
+    except OSError as error:
+        _warn_once(f"some garbage stays in {folder}, and may need removing by hand: {error}")
+
+
+@lru_cache(maxsize=1024)
+def _warn_once(message: str) -> None:
+    log.warning("%s", message)
 
 
 def _was_abandoned(etcd: Etcd, folder: str, labels: Labels) -> bool:

@@ -4,7 +4,7 @@ from collections.abc import Collection, Iterable, Iterator, Mapping
 from typing import NamedTuple
 
 from kestrel import _native
-from kestrel.cluster.catalog import catalog, datasets, keys
+from kestrel.cluster.catalog import catalog, keys, pins
 from kestrel.cluster.catalog.manifest import DurableFile, Manifest, with_current_copies
 from kestrel.cluster.config import Config
 from kestrel.cluster.etcd import Entry, Etcd, Get
@@ -95,7 +95,7 @@ def short_of_copies(
 def without_the_spent(etcd: Etcd, members: Mapping[str, Member], files: Files) -> Files:
     """Nobody can miss what no member has of a batch that is dropped, unread and no longer whole."""
     broken = {folder for folder, _, file in files if not file.nodes}
-    spent = broken and broken & datasets.dropped_and_unread(etcd)
+    spent = broken and broken & pins.dropped_and_unread(etcd)
     return [
         (folder, owner, f) for folder, owner, f in files if folder not in spent or hosts_of(f.nodes, members)
     ]

@@ -7,7 +7,7 @@ import random
 import threading
 from collections.abc import Iterable, Iterator
 
-from kestrel.cluster.catalog import catalog, datasets, keys, suspension
+from kestrel.cluster.catalog import catalog, keys, pins, suspension
 from kestrel.cluster.catalog.copies import CopyList, Overtaken
 from kestrel.cluster.catalog.manifest import DurableFile
 from kestrel.cluster.context import Context
@@ -200,7 +200,7 @@ class _Maintenance:
         self._load(keys.COPIES, self._holdings.load_copies)
         if node == min(members):
             with _passing_over("the purge of dropped batches", Garbled):
-                datasets.purge_dropped(etcd)
+                pins.purge_dropped(etcd)
         listing = self._holdings.listing(self._disk)
         suspended = suspension.by_folder(self._mirrors[keys.SUSPENDED].entries().values())
         if node == min(members):

@@ -38,7 +38,7 @@ def check_job_id(etcd: Etcd, job: str) -> None:
             confirm_orphan(etcd, folder)
             raise ConflictError(
                 f"job {job} committed before the catalog was restored, and might now have other rows: "
-                f"`kestrel orphans adopt {folder}`, or discard that, or choose another id"
+                f"`kestrel orphans adopt {folder}`, or choose another id"
             )
     if hosts := catalog.unheard_hosts(unheard):
         raise _Unheard(
@@ -49,7 +49,7 @@ def check_job_id(etcd: Etcd, job: str) -> None:
         confirm_orphan(etcd, nameless[0])
         raise ConflictError(
             f"the orphan {nameless[0]} has lost its label, and may be a result of job {job}: "
-            "start every host, or `kestrel orphans discard` it"
+            "start every host, and if none has the label, save it with `kestrel orphans copy` before you discard it"
         )
 
 
@@ -69,7 +69,7 @@ def check_dataset(etcd: Etcd, dataset: str) -> None:
         confirm_orphan(etcd, left_out[0])
         raise ConflictError(
             f"a job would leave out the orphans of dataset {dataset} ({_few(left_out)}): "
-            "`kestrel orphans adopt --all`, or discard them"
+            "`kestrel orphans adopt --all`"
         )
 
 

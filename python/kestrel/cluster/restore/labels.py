@@ -39,8 +39,8 @@ log = logging.getLogger(__name__)
 
 #: The holders of this many files keep the label. Each reads it from etcd, and a report can be a megabyte.
 _LABELLED_FILES = 3
-#: A writer gives up once this many hosts have refused its label.
-_REFUSALS_MAX = 8
+#: A writer gives up once this many hosts have not answered. Each costs it a wait, and it may itself be cut off.
+_SILENT_HOSTS_MAX = 8
 _WRITERS_LABEL = "label-"
 _WRITERS_MARK = "sealed"
 
@@ -82,18 +82,21 @@ def store_label(client: StoreClient, etcd: Etcd, folder: str, sealing: Sequence[
     holders = dict.fromkeys(node for file in Manifest.decode(label["manifest"]).files for node in file.nodes)
     candidates = holders | dict.fromkeys(node for node in members if node not in draining)
     redundancy, untried = Redundancy.of(members.values()), [members[n] for n in candidates if n in members]
-    keepers, refusals = [], []
+    keepers, refusals, silent = [], [], set()
     while not redundancy.is_met(keepers):
-        if not (targets := redundancy.targets(keepers, untried)) or len(refusals) == _REFUSALS_MAX:
+        if not (targets := redundancy.targets(keepers, untried)) or len(silent) == _SILENT_HOSTS_MAX:
             what = f"no {redundancy.next_holder(keepers)} took the label of {label['manifest']['owner']}"
             raise explain(what, refusals)
         # A node keeps a label only beside the folder's files.
-        untried.remove(member := min(targets, key=lambda target: target.name not in holders))
+        untried.remove(
+            member := min(targets, key=lambda each: (each.host in silent, each.name not in holders))
+        )
         try:
             client.put(member.peer, name, data)
             keepers.append(member)
         except StoreError as error:
             refusals.append(error)
+            silent |= {member.host} if error.kind == "unreachable" else set()
 
 
 def store_marks(client: StoreClient, etcd: Etcd, folder: str, manifest: Manifest) -> None:
@@ -177,8 +180,11 @@ class Labels:
         labelled, marked = self._folders_with(".json"), self._folders_with(".sealed")
         here = set(self._disk.folders())
         for folder in (labelled | marked) - here:
-            self._label_path(folder).unlink(missing_ok=True)
-            self._mark_path(folder).unlink(missing_ok=True)
+            for path in (self._label_path(folder), self._mark_path(folder)):
+                with contextlib.suppress(
+                    OSError
+                ):  # One that stays must not keep later folders from their labels.
+                    path.unlink()
         self._first_files = {folder: paths for folder, paths in self._first_files.items() if folder in here}
         sealed = {folder: entry.value for folder in here if (entry := manifests.get(keys.manifest(folder)))}
         for folder in sealed.keys() - marked:  # First, since these fit on a full disk.
@@ -200,7 +206,8 @@ class Labels:
         for name in filter(is_from_writer, unlisted):
             own = self._mark_path(folder) if name == _WRITERS_MARK else self._label_path(folder)
             if own.exists():
-                self._disk.unlink(f"{folder}/{name}")
+                with contextlib.suppress(OSError):  # It does no harm if it stays.
+                    self._disk.unlink(f"{folder}/{name}")
                 self._entrusted.discard(folder)
             elif name != _WRITERS_MARK:
                 self._entrusted.add(folder)
@@ -255,8 +262,9 @@ class Labels:
         if label:
             writes.append(Put(keys.label(folder), label))
             if job := job_in(label):
-                # Or a drop before the adoption would take the result's kept columns with it.
-                writes += catalog.pin_kept_columns(keys.orphan_pin(job[0].dataset, folder), job[1])
+                # Readers find the result's batches by their folders, so no drop may take one, nor a copy stand for it.
+                pin = keys.orphan_pin(job[0].dataset, folder)
+                writes += catalog.pin_folders(pin, job[1].get("batch_folders", []))
         self._etcd.txn(catalog.is_unclaimed(folder), writes, idempotent=True)
         self._shares[folder] = share
 

@@ -94,9 +94,14 @@ def adopt(
     held = _holders(config, membership.members(etcd), folder, orphan.nodes)
     files = [file._replace(nodes=tuple(held[file.path(folder), file.checksum])) for file in manifest.files]
     if missing := sum(not file.nodes for file in files):
+        found = f"{missing} of the {len(files)} files of {orphan.owner} are on no node that is up and has reported"
+        if down := _down(config, etcd, membership.members(etcd)):
+            raise UnavailableError(
+                f"{found}, and may be on {down}, now down: start every host, and adopt again"
+            )
         raise DataLostError(
-            f"{missing} of the {len(files)} files of {orphan.owner} are on no node that is up and has "
-            f"reported: start every host and try again, or `kestrel orphans discard {folder} --last-copy`"
+            f"{found}: save the rest with `kestrel orphans copy {folder} OUT`, "
+            f"and then `kestrel orphans discard {folder} --last-copy`"
         )
     manifest = replace(manifest, files=files)
     if job := job_in(label.value):
@@ -110,14 +115,20 @@ def adopt(
 def _adopt_batch(
     config: Config, etcd: Etcd, dataset: str, batch: Batch, manifest: Manifest, as_dropped: bool
 ) -> str:
-    folder, readers = batch.folder, _readers(etcd, batch.folder)
+    folder = batch.folder
     twin = None if as_dropped else _whole_twin(config, etcd, dataset, batch, manifest)
-    if readers and (twin or as_dropped):
+    if twin and _is_revived(etcd, twin, folder):
+        twins.note_unfit(etcd, dataset, [twin])
+        raise ConflictError(
+            f"{folder} was ingested after batch {twin.name} was dropped, which a restore has undone: "
+            f"{_drop(dataset, twin)} once more, and adopt again"
+        )
+    if (twin or as_dropped) and (readers := _readers(etcd, folder)):
         record = Put(keys.dropped(dataset, folder), replace(batch, added=catalog.NEVER).encode())
         _record(
             etcd, folder, manifest, [], [record, catalog.REMOVAL, *catalog.seal_folder(folder, manifest, [])]
         )
-        return f"Adopted {manifest.owner} as dropped: it stays for the kept columns of {readers}."
+        return f"Adopted {manifest.owner} as dropped: it stays for {readers}."
     if as_dropped:
         raise ConflictError(f"no result reads {folder}, so to adopt it as dropped would delete it")
     if twin:
@@ -129,7 +140,11 @@ def _adopt_batch(
         return f"Left {folder}: batch {twin.name} of dataset {dataset} is a whole copy of it, so you may discard it."
 
     candidate = _candidate(config, etcd, batch, manifest)
-    objectors = admission.objections(dataset, _live(etcd, dataset), candidate)
+    has_objectors = any(
+        admission.objections(dataset, admission.bearing_on(etcd, dataset, candidate)[0], candidate)
+    )
+    live = datasets.batches_so_far(etcd, dataset) if has_objectors else []
+    objectors = admission.objections(dataset, live, candidate)
     if conflicts := list({other.folder: other for other, _ in objectors}.values()):
         twins.note_unfit(etcd, dataset, conflicts)
     for conflict in conflicts:
@@ -139,6 +154,7 @@ def _adopt_batch(
         is_spare = is_in_sight and twins.is_copy(etcd, conflict, batch, manifest)
         if is_spare or _is_gone(config, etcd, conflict.folder, _drop(dataset, conflict)):
             continue
+        readers = _readers(etcd, folder)
         keep_both = f"; `--as-dropped` keeps that one, and this one for {readers}" if readers else ""
         raise ConflictError(
             f"{manifest.owner} ({folder}, ingested {batch.ingested_at}) cannot stand beside batch {conflict.name} "
@@ -189,18 +205,26 @@ def _adopt_job(
                 f"to have it in the other's place, {remedy} and adopt again"
             )
         replaced = catalog.delete_result(result.job, other["dataset"], other["folder"], bool(committed))
+    needed = report.get("batch_folders", [])
+    if not report.get("kept"):  # Then it holds only those that may be adopted as dropped, or have been.
+        live = {batch.folder for batch in datasets.batches_so_far(etcd, result.dataset)}
+        needed = [folder for folder in needed if folder not in live]
     writes = [
         *catalog.seal_folder(result.folder, manifest, sorted(records)),
         *(Put(key, value) for key, value in records.items()),
-        *catalog.settle_pin(result, report),
+        *(
+            catalog.pin_folders(keys.pin(result.dataset, result.job), needed)
+            or catalog.settle_pin(result, report)
+        ),
         Delete(keys.orphan_pin(result.dataset, result.folder)),
     ]
     # A transaction may write a key only once.
     writes = list({write.key: write for write in (*replaced, *writes)}.values())
     _record(etcd, result.folder, manifest, [Modified(job_key, found[0].modified if found else 0)], writes)
 
-    needed = report["batch_folders"] if report.get("kept") else []
-    if absent := [folder for folder in needed if not etcd.get(keys.manifest(folder), fast=True)]:
+    if report.get("kept") and (
+        absent := sorted({*needed} - {*catalog.locate_batches(etcd, result.dataset, needed)})
+    ):
         return (
             f"Adopted {manifest.owner}. Its kept columns cannot be read until you adopt {', '.join(absent)}."
         )
@@ -228,10 +252,11 @@ def loss(config: Config, etcd: Etcd, orphan: Orphan) -> str | None:
         return "whatever it holds"
     if job_in(label.value):
         return orphan.owner
-    if readers := _readers(etcd, orphan.folder):
-        return f"the kept columns of {readers}"
     dataset, batch = batch_in(label.value)
-    if not _whole_twin(config, etcd, dataset, batch, Manifest.decode(label.value["manifest"])):
+    if readers := _readers(etcd, orphan.folder):
+        return f"{'the kept columns' if batch.kept else 'a batch'} of {readers}"
+    twin = _whole_twin(config, etcd, dataset, batch, Manifest.decode(label.value["manifest"]))
+    if not twin or _is_revived(etcd, twin, orphan.folder):
         return orphan.owner
     return _unseen_readers(config, etcd, batch)
 
@@ -343,16 +368,10 @@ def _was_dropped(etcd: Etcd, folder: str, label: dict) -> bool:
     )
 
 
-def _live(etcd: Etcd, dataset: str) -> list[Batch]:
-    with contextlib.suppress(NotFoundError):
-        return datasets.recorded_batches(etcd, dataset)
-    return []
-
-
 def _readers(etcd: Etcd, folder: str) -> str:
-    """The results, adopted or not, whose kept columns lie in `folder`, in words. Empty if there are none."""
+    """The results, adopted or not, that hold the batch in `folder`, in words. Empty if there are none."""
     readers = []
-    for pin in etcd.list(keys.PINS):
+    for pin in catalog.read_many(etcd, [Get(keys.pin(catalog.dataset_of(folder) or ""), True)]).reads[0]:
         if folder in pin.value.get("folders", ()):
             name = pin.key.rpartition("/")[2]
             label = etcd.get(keys.label(name))
@@ -384,6 +403,11 @@ def _whole_twin(config: Config, etcd: Etcd, dataset: str, batch: Batch, manifest
     if twin and _is_whole(config, membership.members(etcd), twin.folder, catalog.locate(etcd, twin.folder)):
         return twin
     return None
+
+
+def _is_revived(etcd: Etcd, twin: Batch, orphan: str) -> bool:
+    """Such a twin cannot stand for its successor: it is about to be dropped again, and a newer backup has its tombstone."""
+    return was_removed(etcd, twin.folder) and not was_removed(etcd, orphan)
 
 
 def _is_gone(config: Config, etcd: Etcd, folder: str, remedy: str) -> bool:

@@ -44,7 +44,7 @@ class Removals:
     def forget(self, folders: Iterable[str]) -> None:
         """For orphans that have been adopted."""
         for folder in folders:
-            self._path(folder).unlink(missing_ok=True)
+            self._unlink(folder)
             self._seen = None  # It may have been adopted as dropped.
 
     def note_drops(self, here: set[str]) -> None:
@@ -55,9 +55,10 @@ class Removals:
         (dropped,) = self._etcd.txn(then=[Get(keys.DROPPED, prefix=True, keys_only=True)], fast=True).reads
         for folder in here.intersection(each.key.rpartition("/")[2] for each in dropped):
             self.note(folder)
-        with contextlib.suppress(FileNotFoundError):
+        with contextlib.suppress(OSError):
             for path in sorted(self._notes(), key=lambda path: path.stat().st_mtime)[:-_REMEMBERED_MAX]:
-                path.unlink()
+                if path.name not in here:  # Or the next call would write it again.
+                    self._unlink(path.name)
         self._seen = latest
 
     def report(self) -> None:
@@ -76,6 +77,11 @@ class Removals:
         known = {entry.key.rpartition("/")[2] for entries in found for entry in entries}
         if writes := [Put(keys.removed(folder), True) for folder in folders if folder not in known]:
             self._etcd.txn(then=writes, idempotent=True)
+
+    def _unlink(self, folder: str) -> None:
+        """A note that stays only has the operator asked."""
+        with contextlib.suppress(OSError):
+            self._path(folder).unlink()
 
     def _notes(self) -> list[Path]:
         return list(self._dir.glob("[!.]*"))

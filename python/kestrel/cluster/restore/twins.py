@@ -85,9 +85,10 @@ def was_dropped(etcd: Etcd, dataset: str, folder: str) -> bool:
 
 def _second_copies(etcd: Etcd, dataset: str, batches: list[Batch]) -> Iterator[tuple[str, Batch]]:
     """The folder of each orphan that is a copy of one of `batches`, and that one."""
+    by_name = {batch.name: batch for batch in batches}
     for label in of_orphaned_batches(etcd, dataset):
         orphan, manifest = batch_in(label)[1], Manifest.decode(label["manifest"])
-        for batch in batches:
+        if batch := by_name.get(orphan.name):
             # Without its manifest it is known to be a copy of nothing.
             with contextlib.suppress(NotFoundError):
                 if is_copy(etcd, batch, orphan, manifest):

@@ -1,8 +1,9 @@
 """A user's drop of batches, which also settles what becomes of the orphans that are copies of them."""
 
+import contextlib
 from collections.abc import Iterable
 
-from kestrel.cluster.catalog import catalog, datasets, keys
+from kestrel.cluster.catalog import catalog, datasets, keys, summary
 from kestrel.cluster.catalog.manifest import Batch
 from kestrel.cluster.etcd import Entry, Etcd, Get
 from kestrel.cluster.restore import twins
@@ -12,19 +13,32 @@ from kestrel.errors import NotFoundError, UnavailableError
 def drop(etcd: Etcd, dataset: str, names: Iterable[str]) -> list[Batch]:
     """Takes batches out of all later jobs. Their files stay for as long as an earlier job pins them.
 
-    The dataset goes with its last batch. Nothing is dropped if a name is unknown.
+    The dataset goes with its last batch. Nothing is dropped if a name is unknown, unless a drop of these very names
+    was interrupted: then this finishes it.
     """
-    live = {batch.name: batch for batch in datasets.recorded_batches(etcd, dataset)}
     names = list(dict.fromkeys(names))
-    if unknown := [name for name in names if name not in live]:
-        raise NotFoundError(f"dataset {dataset} has no batch {unknown[0]}; see `kestrel batches {dataset}`")
-    chosen = [live[name] for name in names]
+    live = {batch.name: batch for batch in datasets.recorded_batches(etcd, dataset)}
+    note = keys.dropping(dataset, catalog.fingerprint(map(ascii, names)))
+    chosen = [live[name] for name in names if name in live]
+    if (unknown := [name for name in names if name not in live]) and not (chosen and etcd.get(note)):
+        rest = ", so nothing was dropped" * bool(chosen)
+        raise NotFoundError(
+            f"dataset {dataset} has no batch {unknown[0]}{rest}; see `kestrel batches {dataset}`"
+        )
+    drop_chosen(etcd, dataset, chosen, note)
+    return chosen
+
+
+def drop_chosen(etcd: Etcd, dataset: str, chosen: list[Batch], note: str | None = None) -> None:
+    """Drops batches that were listed, unless somebody else has since. For `note`, see `drop_exactly`."""
     for batch in chosen:
         _check_folder(etcd, dataset, batch)
     twins.note_drop(etcd, dataset, chosen)
-    datasets.drop_exactly(etcd, dataset, chosen)
+    datasets.drop_exactly(etcd, dataset, chosen, note)
     _confirm_dropped(etcd, dataset, {batch.folder for batch in chosen})
-    return chosen
+    # Or each of the night's ingests, which begin together, would read every record to make it again.
+    with contextlib.suppress(UnavailableError):
+        summary.read(etcd, dataset)
 
 
 def _confirm_dropped(etcd: Etcd, dataset: str, folders: set[str]) -> None:

@@ -1,10 +1,11 @@
 """An ingest of files, which may be empty or hold a few bad rows."""
 
+import contextlib
 import os
 from collections.abc import Callable, Sequence
 from typing import NamedTuple
 
-from kestrel.cluster.catalog import datasets, keys
+from kestrel.cluster.catalog import datasets, keys, summary
 from kestrel.cluster.catalog.manifest import Batch
 from kestrel.cluster.config import Config
 from kestrel.cluster.copy_check import Verdict, check_folder
@@ -73,7 +74,7 @@ def ingest_feed(
 def _typed_keep(etcd: Etcd, feed: Feed) -> list[str]:
     """The columns to keep, and any key, marked where the dataset holds them as text or as numbers."""
     datasets.check_name("dataset", feed.dataset)
-    batches = datasets.batches_so_far(etcd, feed.dataset)[0]
+    batches = summary.read(etcd, feed.dataset)[0].samples
     types = {name: kind for batch in batches for name, kind in batch.kept.items() if kind != "null"}
     has_text_keys = any(types.get(batch.key or "") == "string" for batch in batches)
     key = [columns.AsText(feed.reading.id_column)] if has_text_keys else []
@@ -92,9 +93,10 @@ def unchanged_batch(config: Config, etcd: Etcd, feed: Feed) -> Acknowledgement |
         or was_removed(etcd, batch.folder)
     ):
         return None
-    if check_folder(config.store_client(), etcd, batch.folder).verdict is not Verdict.YES:
-        return None
-    return vouch(config, etcd, Acknowledgement(batch, is_new=False))
+    with contextlib.suppress(NotFoundError):  # It has just been dropped.
+        if check_folder(config.store_client(), etcd, batch.folder).verdict is Verdict.YES:
+            return vouch(config, etcd, Acknowledgement(batch, is_new=False))
+    return None
 
 
 def _namesake(etcd: Etcd, dataset: str, name: str) -> Batch | None:

@@ -8,7 +8,7 @@ from functools import partial
 from typing import NamedTuple
 
 from kestrel import _native
-from kestrel.cluster.catalog import admission, catalog, datasets, keys
+from kestrel.cluster.catalog import admission, catalog, datasets, keys, summary
 from kestrel.cluster.catalog.admission import Candidate
 from kestrel.cluster.catalog.manifest import Batch, DurableFile, Manifest, is_shard
 from kestrel.cluster.config import Config
@@ -20,7 +20,7 @@ from kestrel.cluster.storage.confirmation import Original, confirm_copies
 from kestrel.cluster.storage.overlap import Rows
 from kestrel.cluster.storage.reading import SealedFolder
 from kestrel.cluster.storage.upload import FolderLost, Upload, takers
-from kestrel.errors import ConflictError, InputError, UnavailableError
+from kestrel.errors import ConflictError, InputError, NotFoundError, UnavailableError
 from kestrel.io import columns, kept_files
 from kestrel.io.source import Source, refuse_unused_option
 
@@ -83,7 +83,9 @@ def ingest(
         for _ in range(_ATTEMPTS):
             if not offer:
                 live, orphans = _neighbours(etcd, dataset, source)
-                matched = _in_known_types(dataset, live + orphans, _matched(dataset, live + orphans, source))
+                matched = _in_known_types(
+                    dataset, live + orphans, _matched(etcd, dataset, live + orphans, source)
+                )
                 for _, error in admission.misfits(dataset, live, _outline(matched)):
                     raise error
             with Session(etcd, _LEASE_SECONDS) as session:
@@ -115,7 +117,7 @@ def vouch(config: Config, etcd: Etcd, acknowledgement: Acknowledgement) -> Ackno
 
 
 def _neighbours(etcd: Etcd, dataset: str, source: Source) -> tuple[list[Batch], list[Batch]]:
-    """The live batches, and the orphans that could be adopted beside both those and this input."""
+    """One of each shape of the live batches, and of the orphans that could be adopted beside both those and this input."""
 
     def names(batch: Batch) -> tuple[int, str, set[str]]:
         return batch.dim, batch.metric, set(batch.kept)
@@ -127,17 +129,18 @@ def _neighbours(etcd: Etcd, dataset: str, source: Source) -> tuple[list[Batch], 
 
     # The labels come first, so that a batch which is being adopted is seen at least once.
     orphans = [labels.batch_in(label)[1] for label in labels.of_orphaned_batches(etcd, dataset)]
-    live, own = datasets.batches_so_far(etcd, dataset)[0], _outline(source)
-    samples = admission.one_of_each_shape(live)
-    return live, list(filter(could_join, admission.one_of_each_shape(orphans)))
+    samples, own = list(summary.read(etcd, dataset)[0].samples), _outline(source)
+    return samples, list(filter(could_join, summary.one_of_each_shape(orphans)))
 
 
-def _matched(dataset: str, batches: list[Batch], source: Source) -> Source:
+def _matched(etcd: Etcd, dataset: str, batches: list[Batch], source: Source) -> Source:
     """The input with its features in the order of the dataset's."""
     matched = source.matched_to(admission.features_of(batches), f"dataset {dataset}", "this batch")
     # A batch without names was stored as it came. In another order its repeat would pass for new points.
-    unnamed = [batch for batch in batches if not batch.features and batch.points == source.points.rows]
-    if unnamed and matched is not source:
+    if matched is source or all(batch.features for batch in batches):
+        return matched
+    batches = datasets.batches_so_far(etcd, dataset) + batches
+    if unnamed := [batch for batch in batches if not batch.features and batch.points == source.points.rows]:
         with contextlib.ExitStack() as stack:
             digest = _validated(dataset, source, stack).candidate.batch.digest
         for batch in (batch for batch in unnamed if batch.digest == digest):
@@ -264,7 +267,11 @@ def _add(
     if room.folder == upload.folder:  # Its record went unanswered, and has landed.
         labels.store_marks(config.store_client(), etcd, upload.folder, manifest)
     else:
-        _confirm_repeat(config, etcd, offer, room, upload.folder)
+        _native.failpoint("ingest.before_confirm")
+        try:
+            _confirm_repeat(config, etcd, offer, room, upload.folder)
+        except NotFoundError:  # That batch has just been dropped, so this ingest comes after the drop.
+            raise unanswered or FolderLost from None
     return Acknowledgement(room, is_new=room.folder == upload.folder)
 
 

@@ -11,7 +11,7 @@ from typing import NamedTuple
 
 from kestrel import _native
 from kestrel.cluster import membership
-from kestrel.cluster.catalog import catalog, keys
+from kestrel.cluster.catalog import catalog, keys, summary
 from kestrel.cluster.catalog.manifest import DurableFile
 from kestrel.cluster.config import Config
 from kestrel.cluster.errors import Rejected
@@ -131,13 +131,17 @@ class Upload:
 
     def _plan(self) -> dict[int, Iterable[str]]:
         points, uploads = self._points, keys.writing(catalog.batch_purpose(self._dataset) + "-")
-        census = [Get(uploads, prefix=True), Get(keys.batch(self._dataset), prefix=True)]
-        rows = points.rows + self._sum("points", self._etcd.txn(then=census, fast=True).reads)
+        notes = Get(uploads, prefix=True)
+        known, outcome = summary.read(self._etcd, self._dataset, [notes])
+        rows = points.rows + known.points + self._sum("points", outcome.reads[1])
         self._bounds = shard_bounds(points.rows, points.shard_rows, rows, len(self._takers))
         count = len(self._bounds) - 1
         # Claiming and counting are one step, so each client takes the slots after all earlier claims.
-        record, *others = self._note(count, Get(keys.dataset(self._dataset)), *census)
-        first_slot = self._sum("shards", others) + (record[0].value["slots_dropped"] if record else 0)
+        few = [Get(keys.batch(self._dataset), prefix=True)] if known.batches < summary.RECENT_MAX else []
+        others, record, *found = self._note(count, notes, *summary.gets(self._dataset), *few)
+        known = summary.Summary().plus(found[-1]) if few else summary.cached(record, *found) or known
+        first_slot = known.shards + self._sum("shards", others)
+        first_slot += record[0].value["slots_dropped"] if record else 0
         ring = Ring(self._takers.values(), self._dataset)
         return {index: ring.holders(first_slot + index % count) for index in range(count + len(self._kept))}
 
@@ -154,11 +158,10 @@ class Upload:
             raise FolderLost
         return outcome.reads
 
-    def _sum(self, field: str, census: list[list[Entry]]) -> int:
-        """Over the dataset's other batches, on their way or acknowledged."""
-        (notes, batches), mine = census, keys.writing(self.folder)
-        others = [note for note in notes if note.key != mine and note.value["dataset"] == self._dataset]
-        return sum(entry.value[field] for entry in others + batches)
+    def _sum(self, field: str, notes: list[Entry]) -> int:
+        """Over the dataset's other batches that are on their way."""
+        others = (note.value for note in notes if note.key != keys.writing(self.folder))
+        return sum(note[field] for note in others if note["dataset"] == self._dataset)
 
     def _in_doubt(self) -> dict[int, Iterable[str]]:
         shown = self._shown(leaving=catalog.draining(self._etcd))
