@@ -50,6 +50,7 @@ def test_a_transaction_holds_to_every_one_of_thousands_of_comparisons(etcd):
 def test_a_request_that_is_too_large_is_refused_for_good(etcd):
     """Taken for an unanswered one, it would be sent again for ever."""
     etcd.put("t/large", "x" * (7 << 20))
+    (etcd := etcd.anew()).request_bytes_max = 64 << 20  # So it writes nothing in parts.
     for excess in (1, 1 << 20):  # etcd refuses the first, and gRPC the second.
         with pytest.raises(Rejected):
             etcd.txn(then=[Put("t/large", "x" * ((8 << 20) + excess))])

@@ -152,7 +152,8 @@ def test_shares_and_readers_from_before_a_remake_fit_those_after_it_though_a_nod
 def test_run_vouches_only_for_a_result_that_the_nodes_read_back(start_rig):
     """The catalog lists both copies throughout: nothing has read the corrupt ones, and the others' nodes are only down."""
     rig = start_rig(5, scrub_mib_per_second=0.001, repair_after_seconds=600)
-    rows = committed(rig, "unread")
+    rig.client.ingest("unread", rig.points(3000), batch="first")
+    rows = run(rig, "unread")
 
     def a_file_of_rows() -> tuple[str, tuple[str, ...]]:
         listed = rig.listed(records.find(rig.etcd, "unread").folder)

@@ -53,6 +53,12 @@ class Story:
         record = self.rig.etcd.get(keys.batch(dataset, "b"))
         self.rig.etcd.put(record.key, record.value | {"ingested_at": f"{year}-01-01T00:00:00+00:00"})
 
+    def forget_drops(self, *names: str):
+        """Makes it as if the `old` batches of these datasets had never been dropped, so that each can stand for its copy."""
+        self.rig.until(lambda: not self.rig.etcd.list(keys.UNHEARD))
+        for dataset in names:
+            self.rig.etcd.delete(keys.removed(self.folders[f"{dataset} old"]))
+
     def lose(self, alias: str):
         """Deletes every copy of a folder's files."""
         for path, nodes in self.rig.listed(self.folders[alias]).items():
@@ -153,6 +159,7 @@ def story(rig):
         folder = path.split("/")[0]
         if not rig.etcd.get(keys.known(folder)):
             rig.until(lambda f=folder, nodes=nodes: all(rig.etcd.get(keys.orphan(f, n)) for n in nodes))
+    story.forget_drops("same", "spare", "unseen")
     return story
 
 
@@ -326,6 +333,7 @@ def twins(start_module_rig):
     rig.kestrel("restore", backup, "--overwrite")
     rig.cluster.wait_for(lambda status: all(node["worker_pid"] for node in status["nodes"]))
     rig.until(lambda: not rig.etcd.list(keys.UNHEARD) and len(rig.etcd.list(keys.LABELS)) > len(names))
+    story.forget_drops("left")
     return story
 
 

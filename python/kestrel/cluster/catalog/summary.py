@@ -10,7 +10,6 @@ Otherwise every record is read. See journal/designs/many-batches.md.
 """
 
 from collections.abc import Sequence
-from dataclasses import replace
 from typing import NamedTuple
 
 from kestrel.cluster.catalog import catalog, keys
@@ -75,8 +74,8 @@ class Summary(NamedTuple):
 
 
 def decoded(records: Sequence[Entry]) -> list[Batch]:
-    """The batches, each with the revision at which it was added."""
-    return [replace(Batch.decode(entry.value), added=entry.created) for entry in records]
+    """The batches that have these records."""
+    return [Batch.decode(entry.value) for entry in records]
 
 
 def gets(dataset: str) -> list[Clause]:

@@ -122,8 +122,9 @@ def pinning(
     # An unanswered request may land at any later time, when its repetition has been deleted and the id is free again.
     (deleted,) = catalog.read(etcd, [Get(LAST_DELETION, keys_only=True)]).reads
     no_deletion = Modified(LAST_DELETION, deleted[0].modified if deleted else 0)
-    # A dataset goes with its last batch, and a job that pinned nothing could never run.
-    return [Exists(keys.dataset(job.dataset)), no_deletion, *are_same], writes
+    # A dataset goes with its last batch, and a job that pinned nothing could never run. A remake names its own.
+    has_batches = [Exists(keys.dataset(job.dataset))] if isinstance(batches, Window) else []
+    return [*has_batches, no_deletion, *are_same], writes
 
 
 def confirm_submitted(etcd: Etcd, job: Job) -> None:
