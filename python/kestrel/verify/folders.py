@@ -264,6 +264,10 @@ def check_folder(
         points = _without_repeats(
             points, inputs, Reading(*columns, True, claims.metric, trusted_order), report
         )
+    elif report.get("repeats") and len(inputs) > 1 and sum(piece.rows for piece in points) > report["points"]:
+        # Each matrix was numbered from 0, and the job saw to it that the longest has the rows of all the others.
+        each = (_pieces(local_files([path]), list(columns)) for path in inputs)
+        points = max(each, key=lambda pieces: sum(piece.rows for piece in pieces))
     _check_id_types(points + asked, results, bool(report))
     for pieces in (points, asked):
         _refuse_repeated_keys(pieces)

@@ -84,6 +84,8 @@ def test_rows_that_share_only_their_numbers_are_no_repeats(rig, tmp_path):
     for name in ("first", "grown"):
         rig.kestrel("ingest", "matrices", tmp_path / f"{name}.npy", f"--batch={name}")
     assert len(rig.client.run("matrices", "grown", on_repeat="first")) == 150
+    rig.kestrel("export", "grown", tmp_path / "export")
+    rig.kestrel("verify", tmp_path / "first.npy", tmp_path / "grown.npy", tmp_path / "export")
     rig.kestrel("ingest", "matrices", tmp_path / "other.npy", "--batch=other")
     with pytest.raises(errors.JobFailedError, match=r"batch other .* --first-id"):
         rig.client.run("matrices", "other", on_repeat="first")

@@ -11,7 +11,7 @@ from typing import Any
 
 from kestrel._native import StoreClient
 from kestrel.cluster import membership
-from kestrel.cluster.catalog import catalog, datasets, records
+from kestrel.cluster.catalog import catalog, datasets, keys, records
 from kestrel.cluster.catalog.manifest import is_shard
 from kestrel.cluster.catalog.records import JOBS, Job
 from kestrel.cluster.copy_check import ONE_COPY, Finding, Verdict, check_folder
@@ -174,7 +174,7 @@ class _Attempt:
         folders: list[str] = report.get("batch_folders", [])
         if has_first_scores(report):
             obstacle = "its scores are of an earlier release's definition"
-        elif not folders or not self._are_within_reach(job.dataset, folders, bool(report.get("kept"))):
+        elif not folders or not self._are_within_reach(job.dataset, job.id, folders):
             obstacle = "a batch of it was dropped or cannot be read"
         else:
             return folders
@@ -189,13 +189,14 @@ class _Attempt:
             "start them and try again, or run a job under another id"
         )
 
-    def _are_within_reach(self, dataset: str, folders: list[str], are_held: bool) -> bool:
+    def _are_within_reach(self, dataset: str, job: str, folders: list[str]) -> bool:
         """Whether each shard of these batches has a holder that is up. The remake is what reads them.
 
-        Dropped batches will do only if they `are_held` by the result, as they are for its kept columns.
+        Dropped batches will do only if the result holds them, as it does for its kept columns.
         """
-        if not (
-            are_held or {batch.folder for batch in datasets.batches_so_far(self._etcd, dataset)} >= {*folders}
+        pin, live = self._etcd.get(keys.pin(dataset, job)), datasets.batches_so_far(self._etcd, dataset)
+        if {*folders}.difference(
+            (batch.folder for batch in live), pin.value.get("folders", ()) if pin else ()
         ):
             return False
         located, members = (
