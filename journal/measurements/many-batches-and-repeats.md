@@ -1,0 +1,34 @@
+# A replayed day, and nights on many batches
+
+Each figure is from one run.
+
+## A whole day is replayed
+
+The nightly script ran on three nodes of 4 GiB, which shared four busy cores. The first feed had 3,000,000 rows of 8 dimensions with keys. The second had them all again, and 401 new ones, one of them a fraud.
+
+The script exited with 0 after 377 s. It left out 3,000,000 rows, verified the result, and listed the fraud's card first.
+The largest worker peaked at 916 MiB, and the others at about 515. The file of the rows that were left out had 2,650 bytes.
+
+## `bench/many_batches.py`
+
+It ran on 16 cores of an idle AMD EPYC, with etcd 3.4, eight nodes of one core, and ten clients. Each day has 400 batches, and each batch after the first day has a repeat.
+
+| Step | Batches | Seconds | CPU seconds: clients, nodes, etcd | MB: client, node | etcd: requests, log entries, MB sent |
+|---|---|---|---|---|---|
+| 400 ingests | 1,200 | 6.7 | 33, 21, 12 | 211, 187 | 16,575, 5,634, 35 |
+| 400 ingests | 12,000 | 23.8 | 31, 108, 32 | 211, 289 | 14,612, 5,638, 35 |
+| `batches` | 1,200 | 0.4 | 0.3, 0.3, 0 | 118, 187 | 2, 1, 1 |
+| `batches` | 12,000 | 1.4 | 1.2, 3.1, 0.2 | 222, 289 | 19, 1, 9 |
+| `run` | 1,200 | 12.1 | 0.5, 27, 0.5 | 118, 336 | 234, 35, 6 |
+| `verify` | 1,200 | 4.7 | 0.8, 16, 0.2 | 146, 342 | 81, 26, 1 |
+| `outliers` | 1,200 | 3.2 | 3.6, 1.8, 0.1 | 275, 331 | 50, 3, 1 |
+| 400 exports | 1,200 | 3.9 | 22, 2.3, 1.5 | 232, 331 | 1,232, 801, 42 |
+| A `run` that 400 orphans refuse | 1,200 | 1.9 | 0.8, 1.3, 1.1 | 189, 189 | 881, 846, 1 |
+| `adopt --all` | 1,200 | 15.4 | 7.2, 23, 11 | 189, 192 | 13,194, 4,595, 21 |
+| `expire` of a day | 1,200 | 1.1 | 0.6, 1.3, 0.6 | 206, 289 | 574, 436, 3 |
+
+On the other 16 cores, 29,000 batches were written straight to the disks and the catalog. Then 1,000 ingests took 95 s, and etcd sent 274 MB.
+
+**No job has been seen to end at 12,000 or 30,000 batches.** Both runs were cut off in `run` by a time limit, after roughly 170 s and 480 s. So the later steps are not measured at those sizes.
+The job at 12,000 has 14.5 times as many batches with a repeat, so linear growth would give about 175 s, but that is no proof of it.
+In two profiles at 4,619 batches, the coordinator was fetching each affected batch's files, and a node was listing its own folders.
