@@ -35,6 +35,9 @@ class Model:
         self.backups: dict[int, Batches] = {}
         self.frozen: set[str] = set()
         self.unlisted: set[int] = set()
+        #: The days whose listed batches were dropped, and how many rows of each day the last job left out.
+        self.dropped: set[int] = set()
+        self.repeats: dict[int, int] = {}
         self.latest = 0
         self.met: set[str] = set()
 
@@ -43,6 +46,7 @@ class Model:
 
     def drop(self, day: int) -> None:
         del self.batches[day]
+        self.dropped |= {day} - self.unlisted
 
     def freeze(self, cards: list[str]) -> None:
         self.frozen.update(cards)
@@ -99,6 +103,12 @@ class Model:
         rows = [job[day][row_id] for row_id, day in owners.items()]
         vectors = np.array([row.vector for row in rows], float)
         k_distances = np.sort(np.linalg.norm(vectors[:, None] - vectors, axis=2))[:, K].tolist()
+        for day in days:
+            count = sum(owners[row_id] != day for row_id in job.get(day, ()))
+            if count < self.repeats.get(day, 0) and self.dropped.intersection(range(days.start, day)):
+                self.unlisted |= {day} & job.keys()
+            self.repeats[day] = count
+        self.dropped.difference_update(days)
         for day in {*self.unlisted.intersection(days), days[-1]}:
             found = zip(rows, owners.values(), k_distances, strict=True)
             cards = {row.card: distance for row, owner, distance in found if owner == day}

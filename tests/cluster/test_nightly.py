@@ -151,8 +151,13 @@ def test_a_missed_day_is_listed_and_no_wrong_or_repeated_day_changes_anything(st
     assert night(rig, days_ago(1)) == 0
     assert len(cards(f"{days_ago(2)}.csv")) == 50 and len(cards(f"{days_ago(2)}.late.csv")) == 70
 
-    rig.client.ingest("cards", parquet(rig, 5, 2900), batch=f"{days_ago(2)}.by-hand", keep="card_id")
+    # Its ids are the next day's, whose rows are left out until it is dropped.
+    rig.client.ingest("cards", parquet(rig, 5, 1000), batch=f"{days_ago(2)}.by-hand", keep="card_id")
     assert night(rig, days_ago(1)) == 0 and len(cards(f"{days_ago(2)}.late.csv")) == 75
+    rig.client.drop("cards", f"{days_ago(2)}.by-hand")
+    deliver(0)
+    assert night(rig, days_ago(0)) == 0
+    assert len(cards(f"{days_ago(1)}.csv")) == 45 and len(cards(f"{days_ago(1)}.late.csv")) == 50
 
 
 def test_tomorrows_night_counts_as_the_latest(rig, capfd):

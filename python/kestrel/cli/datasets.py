@@ -54,6 +54,9 @@ def register(commands) -> None:
         commands, "batches", _batches, "list a dataset's batches, oldest first"
     )
     parser.add_argument("dataset", metavar="DATASET")
+    parser.add_argument(
+        "--job", help="only those that this job read, with how many rows it left out as repeats"
+    )
     parser.add_argument("--json", action="store_true")
 
     parser = shared.add_cluster_command(
@@ -168,12 +171,26 @@ def _list_datasets(arguments) -> None:
 def _batches(arguments) -> None:
     from kestrel.cluster.catalog import datasets
 
-    found = datasets.list_batches(shared.connect(arguments)[1], arguments.dataset)
+    config, etcd = shared.connect(arguments)
+    found = datasets.list_batches(etcd, arguments.dataset)
+    more = {batch.name: {} for batch in found}
+    if arguments.job:
+        from kestrel.cluster.storage.results import JobResult
+
+        with (result := JobResult(config, etcd, arguments.job)).reading():
+            counts = result.rows.batches.left_out.counts()
+        read = set(result.report.get("batch_folders", ()))
+        found = [batch for batch in found if batch.folder in read]
+        more = {batch.name: {"left_out": counts[batch.name]} for batch in found}
     if arguments.json:
-        print(json.dumps([_fields(batch) for batch in found], indent=2))
+        print(json.dumps([_fields(batch) | more[batch.name] for batch in found], indent=2))
     else:
         print_table(
-            [{"batch": batch.name, **_amount(batch), "ingested": batch.ingested_at} for batch in found]
+            [
+                {"batch": batch.name, **_amount(batch), "ingested": batch.ingested_at}
+                | {name: f"{count:,}" for name, count in more[batch.name].items()}
+                for batch in found
+            ]
         )
 
 

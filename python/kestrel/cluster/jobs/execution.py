@@ -162,7 +162,7 @@ class Execution:
                     relocated_at, departures = driver.now(), driver.departures
                     driver.in_background(lambda: self._relocate(job, snapshot, driver, lacks_stand_in))
         if driver.ending["do"] == "commit":
-            return self._commit(job, snapshot, driver, left_out)
+            return self._commit(job, snapshot, driver, left_out, lambda: is_over(job))
         reason = _explain(failure := driver.ending["failure"], snapshot)
         match failure:
             case {"task": {"RepeatedId": _}}:
@@ -339,7 +339,14 @@ class Execution:
             if not any(holds(member, file) for member in membership.present(file.nodes, members)):
                 return lacks_stand_in.set()
 
-    def _commit(self, job: Job, snapshot: Snapshot, driver: Driver, left_out: WithoutRepeats | None) -> None:
+    def _commit(
+        self,
+        job: Job,
+        snapshot: Snapshot,
+        driver: Driver,
+        left_out: WithoutRepeats | None,
+        is_over: Callable[[], bool],
+    ) -> None:
         """The one step that makes a result exist. The schedule has confirmed each file on enough live hosts and racks.
 
         If a holder has left or restarted since, or the rule has changed, etcd refuses. If one has lost a file, it is
@@ -376,10 +383,12 @@ class Execution:
         labels.store_label(self._detector.store, self._etcd, job.folder, writes)
         _native.failpoint("commit.before")
         try:
-            holders |= secure_kept_columns(self._context, store, snapshot)
+            keepers = secure_kept_columns(self._context, store, snapshot, is_over)
         except JobFailedError as error:
             return self.fail(job, str(error), suspends=True)
-        holders_stay = list(map(is_unchanged, holders))
+        if keepers is None:
+            return None
+        holders_stay = list(map(is_unchanged, holders := holders | keepers))
         # A catalog that begins after this finds the label, and so refuses the job's id.
         wait_at_the_gate(self._context)
         conditions = self._guards(job) + catalog.is_open(job.folder) + holders_stay + rule_stays

@@ -3,7 +3,7 @@
 import contextlib
 import time
 from collections import defaultdict
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
 
 from kestrel import _native
 from kestrel.cluster import membership
@@ -15,7 +15,7 @@ from kestrel.cluster.copy_check import CopyCheck
 from kestrel.cluster.membership import NODES_ASKED_AT_ONCE, present
 from kestrel.cluster.redundancy import Redundancy
 from kestrel.core.parallel import in_parallel
-from kestrel.errors import JobFailedError, UnavailableError
+from kestrel.errors import JobFailedError
 from kestrel.runtime.member import Member
 
 #: A holder that is silent for this long is done without.
@@ -25,8 +25,10 @@ _COPIES_AT_ONCE = 8
 _Place = tuple[str, DurableFile]
 
 
-def secure_kept_columns(context: Context, store: _native.StoreClient, snapshot: Snapshot) -> set[Member]:
-    """Makes the copies that they lack, and returns the holders that the commit relies on.
+def secure_kept_columns(
+    context: Context, store: _native.StoreClient, snapshot: Snapshot, is_over: Callable[[], bool]
+) -> set[Member] | None:
+    """Makes the copies that they lack, and returns the holders that the commit relies on. None if `is_over` first.
 
     Raises `JobFailedError` if a file stays short for `stall_seconds`, while no other is mended.
     """
@@ -48,8 +50,10 @@ def secure_kept_columns(context: Context, store: _native.StoreClient, snapshot: 
                 f"the kept columns of batch {names[folder]} cannot be put on {rule} ({file.name} was on "
                 f"{' and '.join(file.nodes)}): see `kestrel status`, and run the job again"
             )
-        elif context.stop.wait(1):
-            raise UnavailableError("this node is stopping")
+        else:
+            context.stop.wait(1)
+        if is_over():
+            return None
         _copy(context, check, {place: holders[place] for place in short}, members)
     return set()
 

@@ -7,7 +7,7 @@ each file of a batch that has any. See journal/designs/any-number-of-repeats.md.
 import base64
 import json
 import zlib
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Callable, Mapping, Sequence
 from typing import Any, NamedTuple
 
@@ -73,3 +73,10 @@ class LeftOut:
         if not is_shard(file) and batch in self._ids:
             return Omission(0, self._ids[batch])
         return self._of_files.get((batch, file.name))
+
+    def counts(self) -> Counter[str]:
+        """How many rows of each batch they are."""
+        counts = Counter[str]()
+        for (batch, file), omission in self._of_files.items():
+            counts[batch] += omission.rows * is_shard(DurableFile(file, 0, "", 0, ()))
+        return counts

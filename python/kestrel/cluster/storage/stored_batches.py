@@ -1,5 +1,6 @@
 """The batches that a committed job read: their kept columns, and the nearest of their points to new ones."""
 
+import contextlib
 from collections import defaultdict
 from collections.abc import Iterator, Sequence
 from functools import cached_property, partial
@@ -19,7 +20,7 @@ from kestrel.cluster.storage.reading import BATCH_REMEDY, SealedFolder
 from kestrel.cluster.storage.scans import NUMBERS_MAX, Held, Scanned, key, packed, scan, scan_one
 from kestrel.core.parallel import in_parallel
 from kestrel.core.result_format import is_signed, wide_id_type
-from kestrel.errors import NotFoundError
+from kestrel.errors import DataLostError, NotFoundError, UnavailableError
 from kestrel.io.drift import piece_in
 from kestrel.io.kept import joinable
 from kestrel.results.id_arrays import as_bits
@@ -52,7 +53,8 @@ class StoredBatches:
         self._can_pick = bool(report.get("kept")) and "ordered=1" not in str(report["kept"])
 
     @cached_property
-    def _left_out(self) -> LeftOut:
+    def left_out(self) -> LeftOut:
+        """The rows that the job did without."""
         return LeftOut(self._report, lambda name: self._result.fetch(self._result.file(name)))
 
     def kept(self, names: Sequence[str], batches: Sequence[str], among: Among | None) -> Iterator[pa.Table]:
@@ -99,7 +101,9 @@ class StoredBatches:
                 if len(run):
                     yield place, run - start
 
-        return in_parallel(pick, wanted() if self._can_pick else (), _PIECES_AT_ONCE)
+        # It is only a short cut, and the shards that it scans are no part of the result.
+        with contextlib.suppress(UnavailableError, DataLostError):
+            yield from in_parallel(pick, wanted() if self._can_pick else (), _PIECES_AT_ONCE)
 
     def _balls_around(self, samples: Sequence[np.ndarray], shards: list[Held]) -> dict[str, str]:
         """For each set of ids, as far as one request allows: a ball around its first, twice as wide as it takes to hold all."""
@@ -125,7 +129,7 @@ class StoredBatches:
         else:
             rows = table_in(picked[1] if picked else place.folder.fetch(place.file), ["id", *names])
             rows = joinable(piece_in(rows, self._report["kept"], self._job))
-        if omission := self._left_out.of(place.batch, place.file):
+        if omission := self.left_out.of(place.batch, place.file):
             positions = _array(picked[0], np.uint32) if picked else slice(len(rows))
             rows = rows.filter(~omission.covers(rows["id"].to_numpy(), positions))
         return rows
@@ -157,7 +161,7 @@ class StoredBatches:
         """The shards that have any of the job's points. Each group has the ids that it left out, by folder: as few as suit a request."""
 
         def ids_left_out(place: _Place) -> np.ndarray | None:
-            omission = self._left_out.of(place.batch, place.file) or Omission(0)
+            omission = self.left_out.of(place.batch, place.file) or Omission(0)
             if omission.rows == place.file.rows:
                 return None
             if not omission.bitmap:

@@ -38,7 +38,7 @@ class StoredRows(RowReader):
     parts_at_once = 32
 
     def __init__(self, etcd: Etcd, report: dict, folder: SealedFolder, files: list[DurableFile]):
-        self._folder, self._files, self._batches = folder, files, StoredBatches(etcd, report, folder)
+        self._folder, self._files, self.batches = folder, files, StoredBatches(etcd, report, folder)
         self.report, self.name, self.part_count = report, f"job {report['job']}", len(files)
         self._whole_parts = threading.Semaphore(WHOLE_PARTS_AT_ONCE)
 
@@ -135,15 +135,15 @@ class StoredRows(RowReader):
         self, names: Sequence[str], batches: Sequence[str] = (), among: Among | None = None
     ) -> Iterator[pa.Table]:
         """These are read from the batches."""
-        return self._batches.kept(names, batches, among)
+        return self.batches.kept(names, batches, among)
 
     def kept_near(self, names: Sequence[str], samples: Sequence[np.ndarray]) -> Iterator[pa.Table]:
         """Each node finds them in its own shards."""
-        return self._batches.kept_near(names, samples)
+        return self.batches.kept_near(names, samples)
 
     def nearest(self, queries: np.ndarray, k: int) -> Nearest:
         """Each node searches its own shards."""
-        return self._batches.nearest(queries, k)
+        return self.batches.nearest(queries, k)
 
 
 def _ids_at(folder: SealedFolder, file: DurableFile, positions: np.ndarray) -> np.ndarray:
