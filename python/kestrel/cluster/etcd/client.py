@@ -29,6 +29,8 @@ Answer = TypeVar("Answer")
 PATIENCE_SECONDS = 10.0
 #: How long to keep trying one server, when there are others to ask.
 _ONE_MEMBER_SECONDS = 2.0
+#: The credential is blamed only after this many refusals in a row. A connection may report a handshake that failed long ago.
+_REFUSALS_MIN, _REFUSAL_PAUSE_SECONDS = 3, 0.2
 #: The words of those faults which show that etcd is busy, and not absent.
 _SIGNS_OF_OVERLOAD = ("timed out", "leader changed", "too many requests", "seems overloaded")
 #: What a request needs for itself, and for each clause beside its key and its value.
@@ -413,14 +415,18 @@ class Etcd:
         """Calls a method of `self.client`, again and again while that is safe and may help."""
         began = time.monotonic()
         deadline = began + self.patience
-        maybe_applied, has_moved, pause = False, False, 0.02
+        maybe_applied, has_moved, pause, refusals = False, False, 0.02, 0
         while True:
             sent = time.monotonic()
             try:
                 return method(*arguments)
             except _native.EtcdError as error:
                 kind, reason = error.args
-            if kind == "denied" and self.blames_credential:
+            refusals = refusals + 1 if kind == "denied" and self.blames_credential else 0
+            if 0 < refusals < _REFUSALS_MIN:
+                time.sleep(_REFUSAL_PAUSE_SECONDS)
+                continue
+            if refusals:
                 raise AccessDeniedError(
                     f"etcd refused the credential ({reason}): use this cluster's own secrets"
                 )
