@@ -108,7 +108,7 @@ class Model:
             if count < self.repeats.get(day, 0) and self.dropped.intersection(range(days.start, day)):
                 self.unlisted |= {day} & job.keys()
             self.repeats[day] = count
-        self.dropped.difference_update(days)
+        self.dropped.difference_update(days if days[-1] == self.latest else ())
         for day in {*self.unlisted.intersection(days), days[-1]}:
             found = zip(rows, owners.values(), k_distances, strict=True)
             cards = {row.card: distance for row, owner, distance in found if owner == day}

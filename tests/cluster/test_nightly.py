@@ -156,7 +156,7 @@ def test_a_missed_day_is_listed_and_no_wrong_or_repeated_day_changes_anything(st
     assert night(rig, days_ago(1)) == 0 and len(cards(f"{days_ago(2)}.late.csv")) == 75
     rig.client.drop("cards", f"{days_ago(2)}.by-hand")
     deliver(0)
-    assert night(rig, days_ago(0)) == 0
+    assert night(rig, days_ago(2)) == night(rig, days_ago(0)) == 0
     assert len(cards(f"{days_ago(1)}.csv")) == 45 and len(cards(f"{days_ago(1)}.late.csv")) == 50
 
 

@@ -121,10 +121,11 @@ def main(argv: list[str] | None = None) -> int:
     # Commands have threads of their own, and OpenBLAS's would spin on every core as NumPy loads.
     os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
     arguments = _parser().parse_args(argv)
-    if isinstance(raw := getattr(sys.stdout, "buffer", None), io.RawIOBase):
+    if sys.stdout is sys.__stdout__ and isinstance(getattr(sys.stdout, "buffer", None), io.RawIOBase):
         # Under PYTHONUNBUFFERED, the rest of a write that a signal cuts short would be dropped.
-        settings = {"encoding": sys.stdout.encoding, "errors": sys.stdout.errors, "line_buffering": True}
-        sys.stdout = io.TextIOWrapper(io.BufferedWriter(raw), **settings)
+        sys.stdout = os.fdopen(
+            sys.stdout.fileno(), "w", 1, sys.stdout.encoding, sys.stdout.errors, closefd=False
+        )
     if isinstance(sys.stdout, io.TextIOWrapper) and sys.stdout.errors in ("strict", "surrogateescape"):
         codecs.register_error("kestrel", _as_utf8)
         sys.stdout.reconfigure(errors="kestrel")

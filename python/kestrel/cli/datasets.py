@@ -184,7 +184,7 @@ def _batches(arguments) -> None:
         more = {batch.name: {"left_out": counts[batch.name]} for batch in found}
     if arguments.json:
         print(json.dumps([_fields(batch) | more[batch.name] for batch in found], indent=2))
-    else:
+    elif found:
         print_table(
             [
                 {"batch": batch.name, **_amount(batch), "ingested": batch.ingested_at}
