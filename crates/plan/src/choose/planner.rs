@@ -311,6 +311,7 @@ impl Planner<'_> {
         let direct_replication = direct.forecast.replication;
         let is_direct = direct_replication <= direct_budget(spec)
             && fits_disk(spec, &direct)
+            && (spec.rack_workers_max == 0 || is_lean(spec, &direct, 1.0))
             && spec.max_replication.is_none_or(|limit| direct_replication + worst_error(&direct) <= limit)
             && direct.forecast.seconds <= sketch.forecast.seconds;
         let outlook = if is_direct { direct } else { sketch };
