@@ -33,15 +33,17 @@ Every replay now ends under 2. With room, that costs at most 5% of the time. Wit
 
 ## One fault in a small job
 
-A random search ran 9,600 simulated jobs of 4 to 9 hosts, each with one of 14 faults, under a limit 5% above the cost of a lost host. Eight passed that limit.
-Two of those were mended, by giving up the state that a task writes after its node has lost a file. The other six are open:
+A random search ran 9,600 simulated jobs of 4 to 9 hosts, each with one of 14 faults, under a limit 5% above the cost of a lost host. Eight passed that limit, and are open:
 
 | Fault | Over by | Where the bytes went |
 |---|---|---|
-| A node loses one file, in a job of undivided regions: twice | 0.10 and 0.30 | Part of a region's state stayed on that node, and each later task fetched it. |
+| A node loses one file, in a job of undivided regions: four times | 0.10 to 0.30 | Part of a region's state stayed on that node, and each later task fetched it. |
 | A pause in such a job | 0.03 | The same. |
 | No host can reach one: twice | 0.09 and 0.10 | State was ordered from it, which counts even if the copy fails, and was then rebuilt. To prefer a rebuild for a node with broken links changed nothing. |
 | A slow node | Under 0.01 | An `index` that was cancelled and begun again. |
+
+We tried giving up the state that a task writes on a node which no longer holds its inputs. That mended two of the first four, and passed every simulated test.
+On a real cluster with a broken link it then ran one `measure` 936 times, and the job never ended. Probably a real task need not read every input, as a simulated one does, and so seemed to have lost one. We took it out again.
 
 ## Two late losses among six hosts
 

@@ -24,7 +24,7 @@ use crate::policy::{
 };
 use crate::progress::{self, Progress};
 use crate::protocol::{self, AttemptId, NodeId, Receipt, Unfinished};
-use crate::regions::{Regions, state_inputs};
+use crate::regions::Regions;
 use crate::replicas::Replicas;
 use crate::stragglers::Suspect;
 use crate::times::Timing;
@@ -800,18 +800,7 @@ impl Schedule {
 
     fn succeed(&mut self, attempt: &Attempt, receipt: &Receipt) {
         let (job, index) = (&mut self.job, attempt.need.task.index);
-        let was_forgotten = |id: FileId| {
-            job.lineage.file(id).is_some_and(|file| !file.holders.contains(&attempt.node))
-                && receipt.read.iter().all(|read| read.kind != id.kind || read.remote_bytes == 0)
-        };
-        // If the state that it read on its node has been given up since, its region is being rebuilt elsewhere. Each
-        // later task would fetch what it has written here.
-        let is_orphaned = !job.is_divided()
-            && self.budget.room(true) < 0.0
-            && !job.nodes.is_leaving(attempt.node)
-            && state_inputs(job, [&attempt.need]).into_iter().any(was_forgotten);
-        for written in receipt.written.iter().filter(|file| !is_orphaned || file.kind.class() != Class::State)
-        {
+        for written in &receipt.written {
             let mirror = written.mirror.as_ref().map(|name| job.nodes.id(name));
             if let Some(file) = job.lineage.file_mut(FileId { kind: written.kind, index }) {
                 std::iter::once(attempt.node).chain(mirror).for_each(|node| file.add_holder(node));

@@ -5,7 +5,6 @@ import signal
 from pathlib import Path
 
 import numpy as np
-from kestrel.cluster.catalog import records
 
 from tests.cluster.conftest import Rig
 from tests.faults.cluster import ails
@@ -54,10 +53,14 @@ def test_a_worker_that_is_killed_as_it_indexes_does_not_fetch_its_points_again(s
     rig: Rig = start_rig(2, lease_seconds=30, repair_after_seconds=600)
     rig.client.ingest("cards", flat_cloud(30_000))
     options = {"regions": 1, "parts": 2, "max_replication": 1.0}
-    rig.arm("task.index.computed")
-    rig.kestrel("run", "cards", "--job=night", "--detach", "--regions=1", "--parts=2", "--max-replication=1")
-    held = rig.caught("task.index.computed")
-    assert records.find(rig.etcd, "night").state == records.RUNNING
-    os.kill(int(held.suffix[1:]), signal.SIGKILL)
-    points = rig.client.run("cards", "night", **options).report["kinds"]["points"]
-    assert 0.95 * points["written_bytes"] < points["read_bytes"] <= points["written_bytes"]
+    # The first victim may be the coordinator too, and its successor finds the points in another way.
+    for job in ("first", "second"):
+        rig.arm("task.index.computed")
+        rig.kestrel(
+            "run", "cards", f"--job={job}", "--detach", "--regions=1", "--parts=2", "--max-replication=1"
+        )
+        held = rig.caught("task.index.computed")
+        os.kill(int(held.suffix[1:]), signal.SIGKILL)
+        held.unlink()
+        points = rig.client.run("cards", job, **options).report["kinds"]["points"]
+        assert 0.95 * points["written_bytes"] < points["read_bytes"] <= points["written_bytes"]
