@@ -131,7 +131,7 @@ impl Scanned {
         });
         let limits = LIMITS.read_one(files, 0)?.map_or(vec![0.0; survey.probes], |limits| limits.0);
         let distance = |square: f32| f64::from(square).sqrt() / survey.frame.scale;
-        let gather = |(at, (mut hits, limit)): (usize, (Vec<(&f32, &[i8])>, f32))| {
+        let gather = |(at, mut hits): (usize, Vec<(&f32, &[i8])>)| {
             let length = squared_distance(survey.sample.vector(at), &survey.frame.centre).sqrt();
             if length * survey.frame.scale > SCANNED_LENGTH_MAX {
                 return Neighbourhood::default();
@@ -139,18 +139,13 @@ impl Scanned {
             hits.sort_by_key(|hit| hit.0.to_bits());
             let others = &hits[usize::from(hits.first().is_some_and(|hit| *hit.0 == 0.0))..];
             Neighbourhood {
-                limit: distance(limit),
+                limit: distance(limits[at]),
                 distances: others.iter().map(|hit| distance(*hit.0)).collect(),
                 directions: Vec::from_iter(others.iter().map(|hit| hit.1)).concat(),
             }
         };
         Ok(Self {
-            neighbourhoods: grouped(survey.probes, hits)
-                .into_iter()
-                .zip(limits)
-                .enumerate()
-                .map(gather)
-                .collect(),
+            neighbourhoods: grouped(survey.probes, hits).into_iter().enumerate().map(gather).collect(),
             id_ranges: shards.iter().map(|(_, hits)| hits.id_range).collect(),
         })
     }
