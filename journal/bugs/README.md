@@ -124,6 +124,13 @@ Earlier bugs share two entries: [those that the first fault tests found](first-f
 - [An option that was given twice kept only its last value](repeated-option.md)
 - [A feed that was read from a copy could change unseen, and `--reject-to` could blame a good row](copies-of-a-feed.md)
 - [The workers of two releases could share a job](two-releases-in-one-job.md)
+- [In an upgrade, `--afresh` exited with 0 and left the old result](afresh-passed-for-a-remake.md)
+- [A frozen card with a remark was listed again](card-with-a-remark.md)
+- [No night listed a feed that was mended by hand](feed-mended-by-hand-was-not-listed.md)
+- [`Index` ignored the name of a column](index-ignored-a-column.md)
+- [A paused `outliers` printed part of its list](paused-list-was-cut-short.md)
+- [`score` took a mirrored input for that of a job on Ray](rays-report-did-not-name-its-points.md)
+- [`--on-repeat first` lost distinct points of matrices without ids](row-numbers-taken-for-repeats.md)
 
 ## Lost data
 
@@ -173,6 +180,10 @@ Earlier bugs share two entries: [those that the first fault tests found](first-f
 - [A URL of an unknown kind became a local folder](url-became-folder.md)
 - [An `OUT` with `~`, `%20` or a URL inside went elsewhere than it said](out-taken-literally.md)
 - [A job committed files that had vanished since they were confirmed](vanished-before-commit.md)
+- [Errors advised deleting data that might still exist](advice-to-delete-what-may-exist.md)
+- [A job committed with its kept columns on one host](kept-columns-had-one-copy-at-the-commit.md)
+- [The record of racks stayed wrong, though every file was right](record-of-racks-stayed-wrong.md)
+- [A revived batch passed for a safe copy of its successor](revived-batch-stood-for-its-successor.md)
 
 ## Security
 
@@ -185,6 +196,7 @@ Earlier bugs share two entries: [those that the first fault tests found](first-f
 - [A stranger could make a Ray worker empty a private folder](ray-scratch-link.md)
 - [A reader could stall etcd](reader-stalls-etcd.md)
 - [A reader's unread downloads stopped every job](unread-downloads.md)
+- [A revoked key stopped a machine, which then asked for the new one](revoked-key-stopped-a-machine.md)
 
 ## `verify`
 
@@ -200,6 +212,8 @@ Earlier bugs share two entries: [those that the first fault tests found](first-f
 - [`verify` passed a result in which one id had two rows](verify-repeated-id.md)
 - [One stuck read hung every `verify`](verify-stuck-node.md)
 - [`verify` took a stuck worker's other threads for progress, and never ended](verify-took-background-for-progress.md)
+- [`verify` rejected a CSV with a feature called `key`](feature-called-key.md)
+- [`verify` and `score` refused the feeds of a job that left out repeats](feeds-with-repeats-were-refused.md)
 
 ## Replication and memory
 
@@ -240,6 +254,19 @@ Earlier bugs share two entries: [those that the first fault tests found](first-f
 - [Past 1,536 regions, most got no points](many-regions-left-empty.md)
 - [One probe could cut every region into segments](one-probe-made-segments.md)
 - [Points that tied on a cut all went to one segment](uneven-segments.md)
+- [One broken link cost the work of both its ends](broken-link-cost-both-ends.md)
+- [`--regions` passed the limit in silence](fixed-regions-passed-the-limit-in-silence.md)
+- [Lost regions got helpers whatever the limit](helpers-whatever-the-limit.md)
+- [A task whose worker was killed fetched all its points again](killed-worker-fetched-again.md)
+- [The forecast left out the Local Outlier Factor, and the profiles of small regions](lof-and-profiles-were-not-forecast.md)
+- [The plan kept no room for a rack, and did not say so](no-room-for-a-rack.md)
+- [A few outliers left a border without a useful rule](outliers-spoilt-the-rules.md)
+- [A short pause cost more bytes than a death](pause-paid-for-a-region-twice.md)
+- [A power cut cost a job all its work, and its report left bytes out](power-cut-lost-finished-work.md)
+- [Far outliers were sent to regions that their balls missed](spheres-bounded-nothing.md)
+- [A job that was stopped at its commit did everything again](stop-at-the-commit-lost-all-work.md)
+- [Thousands of regions in one process passed its memory, and were slow](thousands-of-regions.md)
+- [Undisturbed jobs on spoilt data ended far over their forecast](wide-balls-were-not-forecast.md)
 
 ## Hangs, outages, crashes and false refusals
 
@@ -336,3 +363,35 @@ Earlier bugs share two entries: [those that the first fault tests found](first-f
 - [A shard without its repeats could lie in one rack](stand-ins-in-one-rack.md)
 - [A drained node could be given a job's input](stand-in-on-a-drained-node.md)
 - [A whole copyset sent its results to the coordinator's node](second-copies-piled-on-the-coordinator.md)
+- [An adopted result was cut off from its batch](adopted-result-lost-its-batch.md)
+- [An ingest or an expiry that raced an expiry exited with 5](commands-that-raced-an-expiry.md)
+- [A commit outgrew a request to a stock etcd](commit-outgrew-a-request.md)
+- [Several costs grew with the square of the batches](costs-grew-with-the-square-of-the-batches.md)
+- [A far float64 row cost hundreds of times its brute force](far-float64-rows.md)
+- [A few queries beside a bot took time with its square](few-queries-beside-a-bot.md)
+- [A cluster that had grown was lopsided](grown-cluster-was-lopsided.md)
+- [A coordinator with two dead links failed every job](half-connected-coordinator.md)
+- [Hung tasks held the queue for an hour](hung-tasks-held-the-queue.md)
+- [A drop that was killed could not be repeated](killed-drop-could-not-be-repeated.md)
+- [A restore that was killed left its etcd running](killed-restore-left-its-etcd.md)
+- [One full host of eight nodes failed a job](label-gave-up-on-one-host.md)
+- [A letter that the locale lacks crashed `outliers`](letter-outside-the-locale.md)
+- [One host whose name was gone stopped every command](lost-name-stopped-the-cluster.md)
+- [A member of etcd whose host had a new address never came back](member-with-a-new-address.md)
+- [`etcd replace` could get stuck for good](moves-of-members-got-stuck.md)
+- [A result could not be made again once its oldest batch had expired](no-remake-after-an-expiry.md)
+- [One peer's bad certificate was taken for a refusal of the client's own](one-bad-certificate-was-a-verdict.md)
+- [A paused head of the user's Ray hung a job, if Ray used TLS](paused-head-with-tls-hung-a-job.md)
+- [A paused worker on Ray was replaced too late](paused-worker-on-ray.md)
+- [Each change of priority counted as a lost coordinator](priority-counted-as-a-lost-coordinator.md)
+- [Spectral methods refused the graph of a radius](radius-graph-had-wide-indices.md)
+- [One replayed feed stopped every night of its window](replayed-feed-stopped-every-night.md)
+- [Jobs could fail during a rolling upgrade](rolling-upgrade-failed-jobs.md)
+- [The same answer was a conflict in a bucket](same-answer-was-a-conflict-in-a-bucket.md)
+- [On a slow machine, heads of Ray gave way in turn, and `up` gave up](slow-start-never-ended.md)
+- [A starved etcd deposed Ray's head, and every worker restarted](starved-etcd-deposed-the-head.md)
+- [Tests that raced the garbage collector](tests-that-raced-the-collector.md)
+- [One file that could not be deleted stopped a node](undeletable-file-stopped-a-node.md)
+- [A certificate that could not be loaded passed for an outage](unloadable-certificate-was-an-outage.md)
+- [The user's etcd filled with history](users-etcd-filled-with-history.md)
+- [A column that a table had widened could not be kept](widened-column-could-not-be-kept.md)

@@ -38,6 +38,7 @@ Each entry records one decision: the problem, the options with their numbers, th
 | [forecast](forecast.md) | Can replication be known before any point moves? | Yes, by counting what a few thousand probes would send, given their true neighbours. | Yes. It also has the planner's rule. |
 | [equal-work](equal-work.md) | Can the plan even out the regions, and why was its forecast low? | Charge each region for its own crossings, and keep the probes out of the descent. | By counts and a model. |
 | [one-region-for-each-node](one-region-for-each-node.md) | How is connected data cut for 400 nodes? | By one diagram, whose walls move to where few balls cross. | Yes, but [forecast](forecast.md) replaced its model of bytes. |
+| [forecast-on-spoilt-data](forecast-on-spoilt-data.md) | How is replication forecast with outliers and sentinels? | By counting what wide balls cost, with a margin for the measured error. | Yes. |
 
 ## The search inside a region
 
@@ -105,6 +106,8 @@ Each entry records one decision: the problem, the options with their numbers, th
 | [one-admission](one-admission.md) | May this batch join its dataset? | One rule decides, for ingest and for adoption. | Yes. |
 | [replacing-a-result](replacing-a-result.md) | How is a committed result replaced? | By one commit, and never by deleting it first. | Yes. |
 | [a-nights-days](a-nights-days.md) | Which days may a night touch? | A window with two ends, which is checked before anything changes. | Yes. |
+| [any-number-of-repeats](any-number-of-repeats.md) | How does a result record the rows that it left out? | In bitmaps, in a file of its own. | Yes. |
+| [many-batches](many-batches.md) | What must not grow with 12,000 batches? | A request to etcd, and the cost of one ingest. | Yes. |
 
 ## Input and output
 
