@@ -1,6 +1,7 @@
 """A job leaves out any number of repeats, and every reader of its result agrees on which those were."""
 
 from decimal import Decimal
+from types import SimpleNamespace
 
 import kestrel
 import numpy as np
@@ -8,6 +9,8 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 from kestrel import errors
+from kestrel.cluster.catalog import catalog
+from kestrel.cluster.jobs.repeats import Repeats
 from kestrel.cluster.storage.left_out import LISTED_MAX
 
 NAMES = {
@@ -97,3 +100,23 @@ def test_rows_that_share_only_their_numbers_are_no_repeats(rig, tmp_path):
         rig.client.ingest("arrays", rows)
     with pytest.raises(errors.JobFailedError, match="only the numbers of its rows"):
         rig.client.run("arrays", "arrays", on_repeat="first")
+
+
+@pytest.mark.parametrize("kind", NAMES)
+def test_a_search_with_room_for_few_repeats_finds_them_all(rig, kind):
+    random, seen, expected = np.random.default_rng(1), set(), {}
+    for day in range(4):
+        own = random.choice(900, 400, replace=False)
+        rig.client.ingest(
+            f"small-{kind}", rig.points(400, day).set_column(0, "id", NAMES[kind](own)), batch=str(day)
+        )
+        expected[str(day)] = len(seen.intersection(own))
+        seen.update(own)
+    # The search runs in this process, as that of a coordinator without workers and with memory for 100 suspects.
+    node, alone = SimpleNamespace(memory=25_600, dir=rig.folder), SimpleNamespace(members=dict)
+    context = SimpleNamespace(config=rig.config, etcd=rig.etcd, node=node, membership=alone)
+    snapshot = catalog.snapshot(rig.etcd, f"small-{kind}")
+    repeats, found = Repeats(context, snapshot, lambda: False), dict.fromkeys(expected, 0)
+    for shard in snapshot.shards:
+        found[shard.batch] += repeats.mask(shard.batch, shard.file).sum()
+    assert found == expected
