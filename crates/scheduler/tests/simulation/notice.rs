@@ -134,6 +134,7 @@ fn notice_halves_the_cost_of_a_tenth_of_the_hosts_where_helpers_can_do_least() {
 fn a_tenth_of_the_hosts_cost_at_most_a_quarter_more_time_where_helpers_can_do_least() {
     let model = connected(40, Some(2.0));
     let ratio = take_a_tenth(|| World::lifelike(&model, 1, 0), NOTICE_SECONDS);
+    assert!(ratio < 1.6, "{ratio} is worse than the known miss");
     assert!(ratio <= 1.25, "the job took {ratio} times as long");
 }
 
