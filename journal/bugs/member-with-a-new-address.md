@@ -11,3 +11,5 @@
 **Test.** `test_one_host_loses_its_name_and_another_returns_with_a_new_address` and `test_a_host_that_nobody_would_trust_stays_off_and_asks_for_no_key` in `tests/cluster/host/test_bad_peers.py`.
 
 **Cost.** A host with a new address and its old certificate used to serve its files, though it had no workers. It now waits for `kestrel issue`.
+
+**What an independent check of the fix found.** Once all three members had moved in turn, an untouched node stayed down. Its lease was renewed at their first addresses, so it never learnt that it had expired. A lease now counts as lost once two of those addresses have changed. Waiting for all to change failed, since a control host without a member kept its own. Only that check's script shows it.

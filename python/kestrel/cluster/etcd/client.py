@@ -554,11 +554,17 @@ class Session:
         ttl = max(ttl, min(etcd.lease_seconds_min, stretch_max or etcd.lease_seconds_min))
         self._lease = etcd.call(etcd.client.lease, ttl, ttl / 4, idempotent=True)
         self.id: int = self._lease.id
+        #: Where it is renewed, if the members go by names, and so may move.
+        self._dialled = set(getattr(etcd.client, "dialled", ()))
 
     @property
     def lost(self) -> bool:
-        """Whether etcd has said that the lease has expired. A paused process learns that late."""
-        return self._lease.lost
+        """Whether etcd has said that the lease has expired. A paused process learns that late.
+
+        It is also lost once two control hosts have left the addresses at which it is renewed, since no member may be left there.
+        """
+        moved = self._dialled and self._dialled.difference(self.etcd.client.dialled)
+        return self._lease.lost or len(moved) >= 2
 
     def close(self) -> None:
         """Stops renewing, and revokes the lease if etcd answers."""

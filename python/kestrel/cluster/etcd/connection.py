@@ -161,14 +161,14 @@ class _FollowsNames:
     def __init__(
         self, config: Config, hosts: list[Host], urls: list[str], client: _native.EtcdClient
     ) -> None:
-        self._config, self._hosts, self._urls, self._client = config, hosts, urls, client
+        self._config, self._hosts, self.dialled, self._client = config, hosts, urls, client
         self._due = time.monotonic() + _NAMES_SECONDS
 
     def __getattr__(self, name: str) -> object:
         if (now := time.monotonic()) >= self._due:
             self._due = now + _NAMES_SECONDS
-            if (urls := _urls(self._hosts)) != self._urls:
-                self._urls, self._client = urls, connect_urls(self._config, urls, 0).client
+            if (urls := _urls(self._hosts)) != self.dialled:
+                self.dialled, self._client = urls, connect_urls(self._config, urls, 0).client
         return getattr(self._client, name)
 
 
