@@ -13,3 +13,5 @@
 **Test.** `tests/cluster/restore/test_second_copies.py`.
 
 **Cost.** One more command. A drop that no holder remembers still goes unseen.
+
+**A later failure.** `test_a_copy_does_not_displace_kept_columns_that_are_only_out_of_reach` failed once under load, since `adopt` did not name the nodes that were down. By reading, repair had made the revived batch whole between two kills, and the new refusal then came before the one that names them. That one now comes first.

@@ -119,6 +119,7 @@ def _adopt_batch(
     twin = None if as_dropped else _whole_twin(config, etcd, dataset, batch, manifest)
     if twin and _is_revived(etcd, twin, folder):
         twins.note_unfit(etcd, dataset, [twin])
+        _require_readers_in_sight(config, etcd, batch)
         raise ConflictError(
             f"{folder} was ingested after batch {twin.name} was dropped, which a restore has undone: "
             f"{_drop(dataset, twin)} once more, and adopt again"
@@ -133,10 +134,7 @@ def _adopt_batch(
         raise ConflictError(f"no result reads {folder}, so to adopt it as dropped would delete it")
     if twin:
         twins.note_whole(etcd, folder, twin)
-        if unseen := _unseen_readers(config, etcd, batch):
-            raise UnavailableError(
-                f"{folder} is the last copy of {unseen}: start every host, and adopt again"
-            )
+        _require_readers_in_sight(config, etcd, batch)
         return f"Left {folder}: batch {twin.name} of dataset {dataset} is a whole copy of it, so you may discard it."
 
     candidate = _candidate(config, etcd, batch, manifest)
@@ -384,6 +382,13 @@ def _unseen_readers(config: Config, etcd: Etcd, batch: Batch) -> str | None:
     if batch.kept and (down := _down(config, etcd, membership.members(etcd))):
         return f"the kept columns of any result that lies on {down}, now down"
     return None
+
+
+def _require_readers_in_sight(config: Config, etcd: Etcd, batch: Batch) -> None:
+    if unseen := _unseen_readers(config, etcd, batch):
+        raise UnavailableError(
+            f"{batch.folder} is the last copy of {unseen}: start every host, and adopt again"
+        )
 
 
 def _down(config: Config, etcd: Etcd, members: Iterable[str], holders: Iterable[str] = ()) -> str:
