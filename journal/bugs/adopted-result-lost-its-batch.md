@@ -13,3 +13,6 @@
 **Test.** `tests/cluster/restore/test_second_copies.py`.
 
 **Cost.** That second copy stays until the job is deleted.
+
+**What the fault check found in the fix.** Seed 5000000002 failed in 2 of 16 runs: the cluster was never whole after a restore. We first blamed load, wrongly. A batch was dropped before the backup, and collected after it.
+The orphaned result now pinned that batch, so its files counted as short of a copy for good. A dropped batch without kept columns now counts as read only while a job needs it. `tests/cluster/restore/test_spent_batches.py` shows it.

@@ -45,11 +45,6 @@ All 147 scripts for losses, wrong answers, hangs, replication and other promises
 - Two of the three jobs with codes for missing values passed, in an earlier run, by taking one region.
 - Those for a stock etcd's history and for `add-host` in an upgrade accept a sentence in the manual. A copy of the first without that ran 70 nights.
 
-## A failure that was not explained
-
-Seed 5000000002 of the fault check failed once, on `2432b89a`, at a load of over 400: the cluster was not whole 120 s after a restore under load. Its logs were deleted before anybody had read them.
-Six more runs passed. Starvation is likely, but not shown. If it returns, look first at the head's lease of 60 s and its pulse, which are new.
-
 ## Older tests that changed
 
 Independent readers called these less strict:

@@ -146,4 +146,13 @@ def dropped_and_unread(etcd: Etcd) -> set[str]:
         if job.value["state"] not in records.ACTIVE
     }
     readers = Pins(pin for pin in pins if "folders" in pin.value or pin.key not in stopped)
-    return {entry.value["folder"] for entry in dropped if not readers.hold(entry)}
+    # A result that a restore has set aside pins all its batches, but reads only their kept columns.
+    of_jobs = {keys.pin(job.value["dataset"], job.key.removeprefix(keys.JOBS)) for job in jobs} - stopped
+    searchers = Pins(
+        pin for pin in pins if pin.key in of_jobs or not ("folders" in pin.value or pin.key in stopped)
+    )
+    return {
+        entry.value["folder"]
+        for entry in dropped
+        if not (readers if entry.value.get("kept") else searchers).hold(entry)
+    }

@@ -1,0 +1,22 @@
+"""A restore brings back the record of a dropped batch whose files have gone since."""
+
+from kestrel.cluster.catalog import keys
+
+
+def test_a_result_that_is_set_aside_does_not_make_its_collected_batch_count_as_lost(start_rig):
+    rig = start_rig(2)
+    folder = rig.client.ingest("cards", rig.points(100), batch="monday").folder
+    rig.client.ingest("cards", rig.points(100, 100), batch="tuesday")
+    rig.arm("commit.before")
+    rig.kestrel("run", "cards", "--job=night", "--detach")
+    held = rig.caught("commit.before")
+    rig.client.drop("cards", "monday")
+    rig.kestrel("backup", backup := rig.folder / "backup")
+    held.unlink()
+    rig.until(lambda: rig.cluster.status()["jobs"][0]["state"] == "committed")
+    rig.until(lambda: folder not in rig.folders_on_disks())
+    rig.kestrel("restore", backup, "--overwrite")
+    rig.cluster.wait_for(lambda status: all(node["worker_pid"] for node in status["nodes"]))
+    rig.until(lambda: not rig.etcd.list(keys.UNHEARD))
+    rig.cluster.wait_for(lambda status: status["orphans"])
+    assert not rig.cluster.status()["without_a_live_copy"]
