@@ -13,3 +13,5 @@
 **Test.** The tests themselves.
 
 **Cost.** None.
+
+**A second race.** The test of a disk that dies failed twice under load, since the disk came back. By the node's log, a write had made the image grow again before its device was shrunk. The test now repeats both steps until the device is empty. Its assertions are unchanged, and nobody else has read the change.

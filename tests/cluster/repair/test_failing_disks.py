@@ -19,6 +19,9 @@ from kestrel.cluster.storage.reading import SealedFolder
 
 needs_root = pytest.mark.skipif(os.geteuid() != 0, reason="it mounts disks")
 VICTIM = "node3"
+#: A write between the two steps makes the image grow again, and would leave the disk alive.
+KILL_THE_DISK = """set -e; device=$(findmnt -no SOURCE $DISK)
+until [ "$(blockdev --getsz $device)" = 0 ]; do truncate -s 0 $IMAGE; losetup --set-capacity $device; done"""
 
 
 @contextlib.contextmanager
@@ -92,7 +95,7 @@ def test_the_files_of_a_disk_that_dies_under_its_node_are_rebuilt_and_status_say
     with with_own_mounts(rig, *mounts) as shell:
         rig.client.ingest("cards", rig.points(8000))
         assert any(VICTIM in nodes for nodes in rig.listed().values())
-        shell("truncate -s 0 $IMAGE && losetup --set-capacity $(findmnt -no SOURCE $DISK)")
+        shell(KILL_THE_DISK)
         rig.until(lambda: VICTIM not in members(rig) and rig.is_settled())
         assert rig.cluster.node(VICTIM)["state"] == "failing"
         assert f"DISK    of {VICTIM} has failed" in rig.kestrel("status").stdout
@@ -113,7 +116,7 @@ def test_status_counts_no_copy_on_a_disk_that_has_died_since_its_last_proof(star
             rig.until(lambda armed=armed: not armed.exists())
             waiting = set(armed.parent.glob("disk.proof.*"))
         rig.cluster.wait_for(lambda status: not status["short_of_copies"])
-        shell("truncate -s 0 $IMAGE && losetup --set-capacity $(findmnt -no SOURCE $DISK)")
+        shell(KILL_THE_DISK)
         assert rig.cluster.status()["short_of_copies"] >= held > 0
         assert VICTIM in members(rig)
         for hold in waiting:
