@@ -34,10 +34,11 @@ class Model:
         self.lists: dict[tuple[int, str], dict[str, float]] = {}
         self.backups: dict[int, Batches] = {}
         self.frozen: set[str] = set()
-        self.unlisted: set[int] = set()
-        #: The days whose listed batches were dropped, and how many rows of each day the last job left out.
-        self.dropped: set[int] = set()
-        self.repeats: dict[int, int] = {}
+        #: For each day, the day for which each id of its batch counted when the day was last listed.
+        self.counted: dict[int, dict[int, int]] = {}
+        #: The late list and the `counted` of each day that the last night was free to list: a mend gave it no new row.
+        self.optional: dict[int, tuple[dict[str, float], dict[int, int]]] = {}
+        self.mended: set[int] = set()
         self.latest = 0
         self.met: set[str] = set()
 
@@ -46,7 +47,8 @@ class Model:
 
     def drop(self, day: int) -> None:
         del self.batches[day]
-        self.dropped |= {day} - self.unlisted
+        self.counted.pop(day, None)
+        self.mended.add(day)
 
     def freeze(self, cards: list[str]) -> None:
         self.frozen.update(cards)
@@ -59,6 +61,7 @@ class Model:
 
     def night(self, day: int) -> int:
         """Returns the script's exit code."""
+        self.optional = {}
         is_too_old, is_unknown = day <= self.latest - RERUN_DAYS, day not in self.feeds | self.jobs
         if self._meet("day too old", is_too_old) or self._meet("day without a feed", is_unknown):
             return REFUSED
@@ -83,7 +86,6 @@ class Model:
                 is_overtaken = any(other > day for other in self.batches)
                 self._meet("late feed", is_overtaken and (day, "csv") not in self.lists)
                 self.batches[day] = self.feeds[day]
-                self.unlisted.add(day)
         return [day for day in days if self.feeds.get(day) != self.batches.get(day)]
 
     def _search(self, days: range) -> None:
@@ -103,23 +105,22 @@ class Model:
         rows = [job[day][row_id] for row_id, day in owners.items()]
         vectors = np.array([row.vector for row in rows], float)
         k_distances = np.sort(np.linalg.norm(vectors[:, None] - vectors, axis=2))[:, K].tolist()
-        for day in days:
-            count = sum(owners[row_id] != day for row_id in job.get(day, ()))
-            if count < self.repeats.get(day, 0) and self.dropped.intersection(range(days.start, day)):
-                self.unlisted |= {day} & job.keys()
-            self.repeats[day] = count
-        self.dropped.difference_update(days if days[-1] == self.latest else ())
-        for day in {*self.unlisted.intersection(days), days[-1]}:
+        for day in {*job.keys() & days, days[-1]}:
+            now, before = {row_id: owners[row_id] for row_id in job.get(day, ())}, self.counted.get(day, {})
+            # A row has had its turn if its day's list covered it, or if it repeated one of a day that has expired.
+            covered = {row_id for row_id, owner in before.items() if owner == day or owner < days.start}
+            own = {row_id for row_id, owner in now.items() if owner == day}
             found = zip(rows, owners.values(), k_distances, strict=True)
             cards = {row.card: distance for row, owner, distance in found if owner == day}
-            is_second = day != days[-1] and (day, "csv") in self.lists
-            self._meet("second list of a mended feed", is_second)
-            self._meet("missed night", 0 < day < days[-1] and not is_second)
-            self._meet("frozen card", cards.keys() & self.frozen)
-            self.lists[day, "late.csv" if is_second else "csv"] = {
-                card: distance for card, distance in cards.items() if card not in self.frozen
-            }
-            self.unlisted.discard(day)
+            listed = {card: distance for card, distance in cards.items() if card not in self.frozen}
+            if day == days[-1] or not before or own - covered:
+                is_second = day != days[-1] and (day, "csv") in self.lists
+                self._meet("second list of a mended feed", is_second)
+                self._meet("missed night", 0 < day < days[-1] and not is_second)
+                self._meet("frozen card", cards.keys() & self.frozen)
+                self.lists[day, "late.csv" if is_second else "csv"], self.counted[day] = listed, now
+            elif now != before and self.mended.intersection(range(days.start, day)):
+                self.optional[day] = listed, now
 
     def _meet(self, situation: str, condition: object) -> bool:
         if condition:

@@ -160,6 +160,36 @@ def test_a_missed_day_is_listed_and_no_wrong_or_repeated_day_changes_anything(st
     assert len(cards(f"{days_ago(1)}.csv")) == 45 and len(cards(f"{days_ago(1)}.late.csv")) == 50
 
 
+@pytest.mark.parametrize("is_dated", [True, False], ids=["dropped-in-the-night", "undated"])
+def test_rows_that_a_mended_batch_uncovers_are_listed_though_it_hides_as_many(start_rig, is_dated):
+    """The second night's day has only a slice, and no feed."""
+    rig, hider = start_rig(2), days_ago(2) if is_dated else "reference"
+    for folder in ("reports", "backups", f"feeds/{days_ago(1)}"):
+        (rig.folder / folder).mkdir(parents=True)
+
+    def cards(ending: str) -> set[int]:
+        lines = (rig.folder / f"reports/{days_ago(1)}.{ending}").read_text().splitlines()
+        return {int(row["card_id"]) for row in csv.DictReader(lines)}
+
+    rig.client.ingest("cards", parquet(rig, 5), batch=hider, keep="card_id")
+    parquet(rig, 50).rename(rig.folder / f"feeds/{days_ago(1)}/part.parquet")
+    rig.arm("commit.before")
+    with ThreadPoolExecutor() as pool:
+        first = pool.submit(night, rig, days_ago(1))
+        held = rig.caught("commit.before")
+        try:
+            if is_dated:
+                rig.client.drop("cards", hider)
+        finally:
+            held.unlink()
+    assert first.result() == 0 and cards("csv") == set(range(5, 50))
+    if not is_dated:
+        rig.client.drop("cards", hider)
+    rig.client.ingest("cards", parquet(rig, 5, 45), batch=days_ago(2), keep="card_id")
+    rig.client.ingest("cards", parquet(rig, 5, 100), batch=f"{days_ago(0)}.host", keep="card_id")
+    assert night(rig) == 0 and cards("late.csv") == set(range(45))
+
+
 def test_tomorrows_night_counts_as_the_latest(rig, capfd):
     (reports := rig.folder / "reports").mkdir(exist_ok=True)
     (reports / ".latest").write_text(f"{days_ago(-1)}\n")

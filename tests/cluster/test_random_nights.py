@@ -94,6 +94,14 @@ class Bank:
         }
 
 
+def as_files(lists: dict[tuple[int, str], dict[str, float]]) -> dict[str, list[tuple]]:
+    """A model's lists, to be compared with `Bank.lists`."""
+    return {
+        f"{name_of(day)}.{ending}": [(card, pytest.approx(cards[card], rel=1e-5)) for card in sorted(cards)]
+        for (day, ending), cards in lists.items()
+    }
+
+
 @pytest.mark.parametrize("seed", SEEDS)
 def test_random_nights_list_the_cards_that_the_model_lists(start_rig, seed):
     story, bank = Story(seed), Bank(start_rig(3))
@@ -103,13 +111,11 @@ def test_random_nights_list_the_cards_that_the_model_lists(start_rig, seed):
         assert getattr(bank, step)(*arguments) == getattr(model, step)(*arguments)
         if step != "night":
             continue
-        expected = {
-            f"{name_of(day)}.{ending}": [
-                (card, pytest.approx(cards[card], rel=1e-5)) for card in sorted(cards)
-            ]
-            for (day, ending), cards in model.lists.items()
-        }
-        assert bank.lists() == expected
+        written = bank.lists()
+        for day, (cards, counted) in model.optional.items():
+            if all(written.get(name) == rows for name, rows in as_files({(day, "late.csv"): cards}).items()):
+                model.lists[day, "late.csv"], model.counted[day] = cards, counted
+        assert written == as_files(model.lists)
         assert [batch.name for batch in client.batches("cards")] == sorted(map(name_of, model.batches))
         assert {job["id"] for job in client.jobs()} == set(map(name_of, model.jobs))
 

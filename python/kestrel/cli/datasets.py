@@ -173,25 +173,37 @@ def _batches(arguments) -> None:
 
     config, etcd = shared.connect(arguments)
     found = datasets.list_batches(etcd, arguments.dataset)
-    more = {batch.name: {} for batch in found}
-    if arguments.job:
-        from kestrel.cluster.storage.results import JobResult
-
-        with (result := JobResult(config, etcd, arguments.job)).reading():
-            counts = result.rows.batches.left_out.counts()
-        read = set(result.report.get("batch_folders", ()))
-        found = [batch for batch in found if batch.folder in read]
-        more = {batch.name: {"left_out": counts[batch.name]} for batch in found}
+    rows = {
+        batch.folder: _fields(batch)
+        if arguments.json
+        else {"batch": batch.name, **_amount(batch), "ingested": batch.ingested_at}
+        for batch in found
+    }
+    listed = _batches_of_job(arguments, config, etcd, rows) if arguments.job else list(rows.values())
     if arguments.json:
-        print(json.dumps([_fields(batch) | more[batch.name] for batch in found], indent=2))
-    elif found:
-        print_table(
-            [
-                {"batch": batch.name, **_amount(batch), "ingested": batch.ingested_at}
-                | {name: f"{count:,}" for name, count in more[batch.name].items()}
-                for batch in found
-            ]
-        )
+        print(json.dumps(listed, indent=2))
+    elif listed:
+        print_table(listed)
+
+
+def _batches_of_job(arguments, config, etcd, live: dict[str, dict]) -> list[dict]:
+    """A row for each batch that the job read, even if it has been dropped. `live` has the others' by their folders."""
+    from kestrel.cluster.storage.results import JobResult
+    from kestrel.errors import InputError
+
+    with (result := JobResult(config, etcd, arguments.job)).reading():
+        left_out = result.rows.batches.left_out
+    if (report := result.report)["dataset"] != arguments.dataset:
+        raise InputError(f"job {arguments.job} read dataset {report['dataset']}; name that")
+    counts, digests, rows = left_out.counts(), left_out.digests(), []
+    for name, folder in zip(report.get("batches", ()), report.get("batch_folders", ()), strict=False):
+        if arguments.json:
+            more = {"left_out": counts[name], "left_out_digest": digests.get(name, "none")}
+            rows.append(live.get(folder, {"name": name, "folder": folder, "dropped": True}) | more)
+        else:
+            dropped = {"batch": name, "points": "", "size": "", "ingested": "dropped since"}
+            rows.append(live.get(folder, dropped) | {"left_out": f"{counts[name]:,}"})
+    return rows
 
 
 def _drop(arguments) -> None:

@@ -5,6 +5,7 @@ each file of a batch that has any. See journal/designs/any-number-of-repeats.md.
 """
 
 import base64
+import hashlib
 import json
 import zlib
 from collections import Counter, defaultdict
@@ -80,3 +81,13 @@ class LeftOut:
         for (batch, file), omission in self._of_files.items():
             counts[batch] += omission.rows * is_shard(DurableFile(file, 0, "", 0, ()))
         return counts
+
+    def digests(self) -> dict[str, str]:
+        """For each batch that has any. Two jobs with the same digest for a batch left out the same rows of it."""
+        files = defaultdict(list)
+        for (batch, file), omission in sorted(self._of_files.items()):
+            files[batch].append((file, omission))
+        return {
+            batch: hashlib.blake2b(json.dumps(own).encode(), digest_size=16).hexdigest()
+            for batch, own in files.items()
+        }
