@@ -12,4 +12,4 @@
 
 **Test.** `test_a_card_with_a_remark_is_not_passed_over` in `tests/local/test_comparisons.py`.
 
-**Cost.** A remark before the card is still taken for part of one value.
+**Cost.** A remark before the card was [mended later](list-taken-for-one-value.md).

@@ -16,5 +16,4 @@ first and last neighbour as its row says. Checking only the neighbours that were
 
 **Cost.** One more pass over the input in `score`, and in `knn --scores`, where it took 0.7 s of CPU for a million points of 24 dimensions.
 Without a digest, `score` also makes a temporary copy of the vectors, and reads the whole result. That check cannot see an input that was
-shifted or turned as a whole. An earlier release's folder holds nothing that could show it. A job on Ray could record the digest, and does not yet.
-That case of `test_late_points_are_not_scored_against_an_input_that_was_mirrored` is expected to fail.
+shifted or turned as a whole. An earlier release's folder holds nothing that could show it. See [why](inputs-with-two-meanings.md).

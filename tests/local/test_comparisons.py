@@ -59,9 +59,7 @@ def test_a_stand_in_is_not_guessed(earlier, added, asked):
         ("id", "key", True),
         ("id", "key", False),
         ("txn", "txn", True),
-        pytest.param(
-            "txn", "txn", False, marks=pytest.mark.xfail(strict=True, reason="earlier reports name no key")
-        ),
+        ("txn", "txn", False),
     ],
 )
 def test_what_is_new_goes_by_keys_and_not_by_the_numbers_of_rows(tmp_path, column, kept_as, is_named):
@@ -105,12 +103,8 @@ def test_late_points_are_not_scored_against_an_input_with_one_other_vector(tmp_p
         result.score(late, points=points)
 
 
-@pytest.mark.parametrize(
-    "has_digest",
-    [True, pytest.param(False, marks=pytest.mark.xfail(strict=True, reason="no distance changes"))],
-)
-def test_late_points_are_not_scored_against_an_input_that_was_mirrored(tmp_path, has_digest):
-    points, result = searched(tmp_path, has_digest=has_digest)
+def test_late_points_are_not_scored_against_an_input_that_was_mirrored(tmp_path):
+    points, result = searched(tmp_path)
     with pytest.raises(errors.InputError, match="not those"):
         result.score(points[:1], points=-points)
 
@@ -140,8 +134,60 @@ def test_a_card_with_a_remark_is_not_passed_over(tmp_path, capsys):
     )
     out, frozen = str(tmp_path / "out"), tmp_path / "frozen.txt"
     assert cli.main(["knn", str(tmp_path / "a.parquet"), out, "--scores", "--keep=card"]) == 0
-    for line, code in [("C7 stolen", 3), ("C7 stolen\nC7", 0), ('"C7 stolen"', 0), ("7 Eleven", 0)]:
+    for line, code in [
+        ("stolen C7", 3),
+        ("lost:C7.", 3),
+        ("Store 7", 0),
+        ("C7 stolen", 3),
+        ("C7 stolen\nC7", 0),
+        ('"C7 stolen"', 0),
+        ("7 Eleven", 0),
+    ]:
         frozen.write_text(f"C9\n{line}\n")
         capsys.readouterr()
         assert cli.main(["outliers", out, "--by=card", f"--exclude=card=@{frozen}"]) == code
     assert sorted(row[:2] for row in capsys.readouterr().out.splitlines()[1:]) == ["C7", "C8"]
+
+
+def with_kept(count: int, **kept) -> kestrel.Neighbors:
+    points = np.random.default_rng(0).standard_normal((count, 4), np.float32)
+    return kestrel.knn(points, k=2, scores=True, keep=kept)
+
+
+@pytest.mark.parametrize(
+    "where",
+    ["card!=C1,C2", "card=C1,C2", "card != 'C1', 'C2'", "card != (C1, C2)", "card!=C1 C2", "card!=US|GB"],
+)
+def test_a_list_is_not_taken_for_one_value(where):
+    with pytest.raises(errors.InputError, match="a --where or a line of its own"):
+        with_kept(3, card=["C1", "C2", "US"]).outliers(where=where)
+
+
+@pytest.mark.parametrize(("where", "count"), [("tag!=a,b", 2), ("tag != 'a,c'", 3), ("tag!=c,d", 3)])
+def test_a_value_may_look_like_a_list(where, count):
+    assert len(with_kept(3, tag=["a", "b", "a,b"]).outliers(where=where)) == count
+
+
+@pytest.mark.parametrize(
+    "kind", [pa.time32("s"), pa.time64("us"), pa.duration("ms"), pa.duration("ns")], ids=str
+)
+def test_a_time_is_matched_however_it_is_written(kind):
+    hour = 3600 * 1000 ** ["s", "ms", "us", "ns"].index(kind.unit)
+    found = with_kept(3, t=pa.array([0, hour, 2 * hour], kind))
+    for where, ids in {"t=01:00": [1], "t!=1:00:00.000": [0, 2], "t > 1:00": [2], "t=03:00": []}.items():
+        assert sorted(found.outliers(where=where)["id"].to_pylist()) == ids
+    with pytest.raises(errors.InputError, match="cannot be compared with '1am'"):
+        found.outliers(where="t!=1am")
+
+
+@pytest.mark.parametrize(("first_id", "cards"), [(1, 300), (0, 30)])
+def test_an_earlier_releases_cards_are_not_taken_for_its_keys(tmp_path, first_id, cards):
+    vectors = list(np.random.default_rng(0).standard_normal((300, 4), np.float32))
+    for night in "12":
+        rows = {"id": np.arange(300, dtype="u8") + first_id, "vector": vectors}
+        rows["card"] = [f"{night}-{row % cards}" for row in range(300)]
+        pq.write_table(pa.table(rows), path := tmp_path / "feed.parquet")
+        assert cli.main(["knn", str(path), str(tmp_path / night), "--scores", "--quiet", "--keep=card"]) == 0
+    earlier, later = (FolderResult(tmp_path / night) for night in "12")
+    del earlier.report["key"], later.report["key"]
+    assert later.outliers(20, new_since=earlier)["id"] == later.outliers(40)["id"][20:]

@@ -142,3 +142,14 @@ def test_text_stays_text_in_a_spreadsheet(result, left_out, tmp_path):
     assert cells == [f"'{each}" for each in FORMULAS] + TOKENS
     for row, cell in enumerate(cells):
         assert left_out(f"--where==shop!={cell}") == {row}
+
+
+def test_no_formula_follows_a_semicolon(tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+    shops = {"x;=1+1": "x;'=1+1", "x;'=1;@A(1)": "x;''=1;'@A(1)", "a;b": "a;b", "1;-2": "1;-2"}
+    pq.write_table(pa.table({"vector": list(np.eye(4, dtype="f4")), "shop": list(shops)}), "in.parquet")
+    assert cli.main(["knn", "in.parquet", "out", "--scores", "--keep=shop"]) == 0
+    assert cli.main(["outliers", "./out", "--output=all.csv"]) == 0
+    assert set(pd.read_csv("all.csv")["shop"]) == set(shops.values())
+    assert cli.main(["outliers", "./out", "--exclude=shop=@all.csv", "--output=rest.csv"]) == 0
+    assert pd.read_csv("rest.csv").empty

@@ -293,10 +293,12 @@ def test_what_a_result_keeps_is_no_feature_when_new_points_are_scored():
     assert cli.main(["score", "./out", "a.csv", "--points=a.csv"]) == 0
 
 
-@pytest.mark.xfail(strict=True, reason="it cannot be told from the empty rows that a spreadsheet leaves")
-def test_a_last_row_of_missing_values_is_not_passed_over():
-    with pytest.raises(InputError, match="line 4"):
-        kestrel.knn(written("x,y\n1,2\n3,4\n,\n"))
+def test_a_last_row_is_passed_over_only_if_it_has_no_value_at_all():
+    """Spreadsheets leave such rows. They hold no point, and no row's number depends on them."""
+    assert kestrel.knn(written("x,y\n1,2\n3,4\n,\n")).ids.tolist() == [0, 1]
+    for last in (",5,", ",,a"):
+        with pytest.raises(InputError, match="line 4"):
+            kestrel.knn(written(f"x,y,shop\n1,2,a\n3,4,b\n{last}\n"), keep="shop")
 
 
 @pytest.mark.parametrize("cell", [r'"Pizza 12\""', r'"TV 55\", black"', '""  ', '"Via Roma, 12\n00184 Roma"'])
@@ -319,3 +321,53 @@ def test_an_index_of_a_matrix_ignores_no_name_of_a_column():
 def test_an_index_with_keys_takes_queries_with_a_feature_called_key():
     rows = pa.table({"id": ["a", "b"], "key": [0.0, 5.0], "y": [1.0, 1.0]})
     assert kestrel.Index(rows).search(rows, k=1).neighbors.tolist() == [[0], [1]]
+
+
+@pytest.mark.parametrize("column", ["id", "x"])
+@pytest.mark.parametrize("form", ["parquet", "feather"])
+def test_a_period_is_not_read_as_its_count_from_1970(column, form):
+    months = pd.period_range("2027-01", periods=3, freq="M")
+    frame = pd.DataFrame({"id": [1, 2, 3], "x": [0.0, 1, 3], "y": 0.0} | {column: months})
+    getattr(frame, f"to_{form}")(path := f"a.{form}")
+    with pytest.raises(InputError, match="Period"):
+        kestrel.knn(path, vector_column="x,y")
+    if form == "parquet":
+        with pytest.raises(InputError, match="Period"):
+            PinnedInput([path], Reading(vector_column="x,y"))
+
+
+@pytest.mark.parametrize("form", ["parquet", "feather", "csv"])
+def test_a_boolean_is_a_feature_in_a_file_as_in_memory(form):
+    frame = pd.DataFrame({"x": POINTS[:, 0], "abroad": POINTS[:, 1] > 0})
+    getattr(frame, f"to_{form}")(path := f"a.{form}")
+    assert np.array_equal(kestrel.knn(path, vector_column="x,abroad").distances, kestrel.knn(frame).distances)
+    for command in ("knn", "verify"):
+        assert cli.main([command, path, "out", "--vector-column=x,abroad"]) == 0
+
+
+def test_a_subtotal_is_no_point_but_the_word_total_is_a_key():
+    with pytest.raises(InputError, match="line 4 is a row called 'Subtotal'"):
+        kestrel.knn(written("id,x\n1,1\n2,2\nSubtotal,3\n3,4\n"))
+    assert len(kestrel.knn(written("x,id\n1,whole\n2,part\n5,total\n")).ids) == 3
+
+
+def test_a_vector_may_be_spaced_unevenly_if_others_show_its_length():
+    assert kestrel.knn(written('vector\n"[1,2, 3]"\n"[1, 2, 5]"\n')).distances.tolist() == [[2], [2]]
+    with pytest.raises(InputError, match="line 2"):
+        kestrel.knn(written('vector\n"[1,2, 3]"\n"[1, 5]"\n'))
+
+
+@pytest.mark.parametrize(
+    "keep", [{}, pd.Series(["shop"]), pl.Series(["shop"])], ids=["dict", "pandas", "polars"]
+)
+def test_names_to_keep_come_in_any_collection(keep):
+    found = kestrel.knn(TABLE.append_column("shop", [list(range(20))]), keep=keep)
+    assert found.to_arrow().column_names[3:] == list(keep)
+
+
+def test_a_report_on_classes_is_not_taken_for_rows():
+    Path("feed").mkdir()
+    pq.write_table(TABLE, "feed/a.parquet")
+    measures = '{"precision": 0.9, "recall": 0.8}'
+    written(f'{{"0": {measures}, "accuracy": 0.9, "macro avg": {measures}}}', "feed/report.json")
+    assert len(kestrel.knn("feed").ids) == 20

@@ -55,6 +55,10 @@ pub enum Problem {
     VectorType(String),
     #[error("column \"{0}\" does not hold floats or integers; cast it to float32, or leave it out")]
     FeatureType(String),
+    #[error(
+        "column \"{0}\" is a Period of pandas, which is stored as a count from 1970; convert it to text or a number"
+    )]
+    Period(String),
     #[error("holds {0}; save a two-dimensional array of float32, one row for each point")]
     ArrayType(String),
     #[error("has vectors of {0} dimensions; from 1 to {DIM_MAX} are supported")]

@@ -99,17 +99,21 @@ def _verify(arguments) -> None:
     if arguments.top < 0:
         raise InputError(f"--top is {arguments.top}; give 0 or more")
     effort = Effort(arguments.rows, arguments.top, arguments.quick)
+    notes: list[str] = []
     with PassProgress() as progress:
         if len(arguments.what) == 1:
             verdict = _verify_job(arguments, effort, progress.show, progress.note)
         else:
-            verdict = _verify_folder(arguments, effort, progress.show)
+            verdict = _verify_folder(arguments, effort, progress.show, notes.append)
     _print_verdict(verdict, arguments.quick)
+    for note in notes:
+        print(f"  {note}")
 
 
-def _verify_folder(arguments, effort, show):
+def _verify_folder(arguments, effort, show, note):
     from kestrel.io.lake import copies
     from kestrel.verify.folders import check_folder, kept_names
+    from kestrel.verify.rejected_rows import allowing_for_rejects
 
     (*paths, result), columns = arguments.what, (arguments.id_column, arguments.vector_column)
     with (
@@ -119,16 +123,23 @@ def _verify_folder(arguments, effort, show):
         ) as inputs,
         copies.of_inputs(arguments.queries or [], columns, kept_names(out)) as queries,
     ):
-        return check_folder(inputs, out, arguments.k, effort, columns, queries, arguments.trusted_order, show)
+        others = out, arguments.k, effort, columns, queries, arguments.trusted_order, show
+        return allowing_for_rejects(lambda given: check_folder(given, *others), inputs, out, columns, note)
 
 
 def _verify_job(arguments, effort, show, note):
     from kestrel.cluster import schema
+    from kestrel.cluster.catalog import catalog
     from kestrel.cluster.verify import service, stored
+    from kestrel.errors import InputError
     from kestrel.verify.check import Verdict
 
     (job,), (config, etcd) = arguments.what, shared.connect(arguments)
+    if arguments.queries:
+        raise InputError(f"job {job} has no queries; leave out --queries, or give INPUT OUT")
     with service.on_one_result(etcd, job):
+        if arguments.k is not None and (k := catalog.committed(etcd, job)[1]["k"]) != arguments.k:
+            raise InputError(f"--k is {arguments.k}, but job {job} has k = {k}; leave it out")
         # A reader may not start work on the nodes.
         if arguments.here or config.secrets.read_only:
             return stored.check_job_here(config, etcd, job, effort, show)

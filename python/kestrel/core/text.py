@@ -13,6 +13,9 @@ _UNFIT = ValueError, OverflowError
 _FORMULA = re.compile(r"'*\s*[-=+@\uff0d\uff1d\uff0b\uff20]")
 #: A number, or one word such as a key in base64. Neither can call anything.
 _TOKEN = re.compile(r"'*\s*[-+@]([\d.,]*|(?=[^a-zA-Z_]*[a-zA-Z_])[\w.+/-]+=*)\s*")
+#: Where a spreadsheet may begin a cell. In many countries it splits any CSV at semicolons.
+_CELL_START = re.compile(r"(?<![^;])")
+_MARK = re.compile(r"'(?<![^;]')")
 
 
 def texts(column: pa.ChunkedArray) -> list[str]:
@@ -62,12 +65,16 @@ def with_stray_bytes(text: str) -> bytes:
 
 def as_cell(text: str) -> str:
     """The text for a cell of a CSV. An apostrophe keeps a spreadsheet from running it as a formula."""
-    return f"'{text}" if _FORMULA.match(text) and not _TOKEN.fullmatch(text) else text
+    return _CELL_START.sub(lambda start: "'" * _is_formula(text, start.end()), text)
 
 
 def from_cell(cell: str) -> str:
     """The text that `as_cell` writes so."""
-    return cell[1:] if cell[:1] == "'" and as_cell(cell[1:]) == cell else cell
+    return _MARK.sub(lambda mark: "" if _is_formula(cell, mark.end()) else "'", cell)
+
+
+def _is_formula(text: str, start: int) -> bool:
+    return bool(_FORMULA.match(text, start) and not _TOKEN.fullmatch(text, start))
 
 
 def short_number(value: float) -> str:

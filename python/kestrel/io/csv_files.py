@@ -23,7 +23,9 @@ _NUMBER = r"^[-+]?(\d+[.,]?\d*|[.,]\d+)([eE][-+]?\d+)?$"
 _AMOUNT = r"^-?(0|[1-9]\d{0,14})(\.\d+)?([eE][-+]\d{1,3})?$"
 #: Its mark may be a decimal one, or may separate thousands.
 _AMBIGUOUS = r"^[-+]?[1-9]\d{0,2}[.,]\d{3}$"
-_TOTAL = re.compile(r"(grand )?(total|sum)s?:?", re.IGNORECASE)
+#: What programs write for a boolean. As a feature it is 1 or 0.
+_FLAGS = {"(?i)^true$": "1", "(?i)^false$": "0"}
+_TOTAL = re.compile(r"(grand |sub[- ]?)?(total|sum)s?:?", re.IGNORECASE)
 
 
 class CsvFile:
@@ -62,11 +64,24 @@ class CsvFile:
                 f"{self._path}: line {self._lines[is_row.argmin()]} has no values, and leaving it out would "
                 "renumber the rows below; remove it and any titles, fill it in, or add a column of ids"
             )
-        for cells in (self._cells[0], self._cells[ids or 0]) if count else ():
-            if _TOTAL.fullmatch(label := cells[np.flatnonzero(is_row)[-1]].as_py() or ""):
-                raise InputError(
-                    f"{self._path} ends with a row called {label!r}; remove it, or if it is a point, move it up"
-                )
+        if count and _TOTAL.fullmatch(label := self._cells[0][np.flatnonzero(is_row)[-1]].as_py() or ""):
+            raise InputError(
+                f"{self._path} ends with a row called {label!r}; remove it, or if it is a point, move it up"
+            )
+        if ids is not None:
+            self._refuse_totals_among(self._cells[ids])
+
+    def _refuse_totals_among(self, ids: pa.ChunkedArray) -> None:
+        """Among words, `total` is a key like any other. Among ids that all have digits, it is a spreadsheet's sum."""
+        is_total = pc.match_substring_regex(ids, f"(?i)^{_TOTAL.pattern}$")
+        if (row := pc.index(is_total, True).as_py()) >= 0 and _all_match(
+            ids.filter(pc.invert(is_total)), r"\d"
+        ):
+            place = f": line {self._lines[row]} is" if self._is_row[row + 1 :].any() else " ends with"
+            raise InputError(
+                f"{self._path}{place} a row called {ids[row].as_py()!r}; "
+                "remove it, or if it is a point, give it another id"
+            )
 
     def batches(self, vectors: Sequence[str], others: pa.Schema) -> Iterator[list[pa.Array]]:
         """The columns of `vectors` as float32 or lists of it, and then the `others` in their types."""
@@ -78,9 +93,7 @@ class CsvFile:
             rows = start + np.flatnonzero(self._is_row[start : start + len(block)])
             cells, start = block.take(rows - start), start + len(block)
             yield [self._floats(name, rows, cells[name]) for name in vectors] + [
-                pa.nulls(len(rows))
-                if field.type == pa.null()
-                else _with_points(cells[field.name], marks.get(field.name, ".")).cast(field.type)
+                _as_kept(_with_points(cells[field.name], marks.get(field.name, ".")), field.type)
                 for field in others
             ]
 
@@ -125,6 +138,8 @@ class CsvFile:
             values, kind = _items(cells), pa.list_(kind)
         elif _cast(values, kind) is None:
             values = pc.if_else(pc.match_substring_regex(cells, csv_text.MISSING), None, values)
+            for flag, number in _FLAGS.items():
+                values = pc.replace_substring_regex(values, flag, number)
         if (floats := _cast(values, kind)) is None:
             is_faulty = lambda end: _cast(values[: end + 1], kind) is None
             raise InputError(fault(bisect.bisect_left(range(len(values)), True, key=is_faulty)))
@@ -139,6 +154,9 @@ def lossless_type(numbers: list[pa.Array], holds_ids: bool, holds_amounts: bool)
     If the column is known to hold amounts, it does not matter how each is spelt.
     """
     cells = pa.chunked_array(numbers, pa.string())
+    if holds_amounts:
+        # Java writes 1.0E7, which elsewhere may be a code.
+        cells = pc.replace_substring_regex(_without_gaps(cells), r"(\.\d+[eE])(\d)", r"\1+\2")
     if cells.null_count == len(cells):
         return pa.int64() if holds_ids else pa.null()
     if _all_match(cells, _INTEGER):
@@ -155,6 +173,16 @@ def lossless_type(numbers: list[pa.Array], holds_ids: bool, holds_amounts: bool)
     long = map(str, texts.filter(pc.match_substring_regex(texts, r".{17}|[eE]")))
     is_exact = are_apart and all(_is_float(Decimal(text), holds_amounts) for text in long)
     return pa.float64() if is_exact else pa.string()
+
+
+def _without_gaps(cells: pa.Array | pa.ChunkedArray) -> pa.Array | pa.ChunkedArray:
+    return pc.if_else(pc.match_substring_regex(cells, f"{csv_text.MISSING}|^nan$"), None, cells)
+
+
+def _as_kept(cells: pa.Array, kind: pa.DataType) -> pa.Array:
+    if kind == pa.null():
+        return pa.nulls(len(cells))
+    return cells if kind == pa.string() else _without_gaps(cells).cast(kind)
 
 
 def _is_float(value: Decimal, may_be_padded: bool) -> bool:
@@ -182,10 +210,13 @@ def _items(cells: pa.Array) -> pa.Array:
     has_inner_comma = pc.and_(
         *(pc.match_substring_regex(cells, each) for each in (r"\d,\d", r"[\d.,]\s+[-+.\d]"))
     )
-    is_plain = pc.and_not(pc.ends_with(cells, "]"), has_inner_comma)
-    has_gap = pc.match_substring_regex(cells, r"[\[,]\s*,")
-    spaced = pc.utf8_trim(pc.replace_substring(cells, ",", " "), "[] \r\n")
-    return pc.utf8_split_whitespace(pc.if_else(pc.and_not(is_plain, has_gap), spaced, cells))
+    is_whole = pc.and_not(pc.ends_with(cells, "]"), pc.match_substring_regex(cells, r"[\[,]\s*,"))
+    items = pc.utf8_split_whitespace(pc.utf8_trim(pc.replace_substring(cells, ",", " "), "[] \r\n"))
+    # Not so if cutting at both gives the length of other vectors, as with `[1,2, 3]` beside `[4, 5, 6]`.
+    lengths = pc.list_value_length(items)
+    is_usual = pc.is_in(lengths, lengths.filter(pc.invert(has_inner_comma)).unique())
+    is_plain = pc.and_(is_whole, is_usual)
+    return pc.if_else(is_plain, items, pc.utf8_split_whitespace(cells)) if is_plain.false_count else items
 
 
 def _all_match(cells: pa.ChunkedArray, pattern: str) -> bool:

@@ -2,7 +2,7 @@
 
 import io
 import re
-from collections.abc import Iterable, Mapping
+from collections.abc import Callable, Iterable, Mapping
 from typing import TypeVar
 
 import pyarrow as pa
@@ -14,6 +14,10 @@ from kestrel.errors import InputError
 Column = TypeVar("Column", pa.Array, pa.ChunkedArray)
 
 _UNITS = ("s", "ms", "us")
+#: No integer has more digits.
+_WHOLE_DIGITS = 20
+#: What a column of integers may grow into. A float64 would not hold every integer that it may have had.
+_WITH_FRACTIONS = [pa.decimal128(_WHOLE_DIGITS + scale, scale) for scale in range(2, 39 - _WHOLE_DIGITS)]
 
 
 def parse_type(name: str) -> pa.DataType | None:
@@ -44,6 +48,8 @@ def holds(wide_name: str, narrow_name: str) -> bool:
         return wide_name == narrow_name
     if pa.types.is_decimal(wide) and pa.types.is_decimal(narrow):
         return wide.precision - narrow.precision >= wide.scale - narrow.scale >= 0
+    if pa.types.is_integer(narrow) and wide in _WITH_FRACTIONS:
+        return True
     if pa.types.is_timestamp(wide) and pa.types.is_timestamp(narrow):
         # Nanoseconds are no wider, since they end in 2262.
         return (
@@ -63,6 +69,30 @@ def widest(batches: Iterable[Mapping[str, str]]) -> dict[str, str]:
     for batch in batches:
         types |= {name: kind for name, kind in batch.items() if name not in types or holds(kind, types[name])}
     return types
+
+
+def with_fractions(
+    types: Mapping[str, str], schema: pa.Schema, pieces: Callable[[], Iterable[pa.Table]]
+) -> dict[str, str]:
+    """A dataset's `types`, with as many decimal places as a batch needs in columns that began as integers."""
+    grown = dict(types)
+    for field in schema:
+        known = parse_type(name := types.get(field.name, ""))
+        may_grow = known is not None and (pa.types.is_integer(known) or known in _WITH_FRACTIONS)
+        if (
+            may_grow
+            and field.type != known
+            and (field.type == pa.float64() or pa.types.is_decimal(field.type))
+        ):
+            kinds = [known, *(kind for kind in _WITH_FRACTIONS if holds(str(kind), name))]
+            has_fractions = False
+            for column in (piece[field.name] for piece in pieces()):
+                while kinds and exact_cast(column, kinds[0]) is None:
+                    del kinds[0]
+                has_fractions = has_fractions or not _are_same(pc.trunc(column), column)
+            if kinds and has_fractions:
+                grown[field.name] = str(kinds[0])
+    return grown
 
 
 def schema_in(schema: pa.Schema, types: Mapping[str, str]) -> pa.Schema:
@@ -118,7 +148,7 @@ def piece_in(piece: pa.Table, types: Mapping[str, str], owner: str) -> pa.Table:
         if (cast := exact_cast(column, field.type)) is None:
             raise InputError(
                 f"column {field.name!r} is {field.type} in {owner}, but {column.type} in this batch, "
-                "with values that the first cannot hold; cast it"
+                "with values that the first cannot hold; cast it, or begin the dataset with it and ingest the earlier batches again"
             )
         piece = piece.set_column(place, field, cast)
     return piece

@@ -67,7 +67,10 @@ def opened(
 
 def names_in(given) -> list[str]:
     """The names in a `keep` beside an input that has columns."""
-    if isinstance(given, Mapping) or hasattr(given, "iloc") or hasattr(given, "__arrow_c_stream__"):
+    # A series of values to keep has the name of its column.
+    is_list = hasattr(given, "to_list") and hasattr(type(given), "name") and given.name in (None, "")
+    is_table = hasattr(given, "iloc") or hasattr(given, "__arrow_c_stream__")
+    if (isinstance(given, Mapping) and given) or (is_table and not is_list):
         raise InputError(
             "`keep` holds values, but the input has columns; add the values to it, and give their names"
         )

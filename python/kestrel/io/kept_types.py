@@ -52,11 +52,24 @@ def with_children(kind: pa.DataType, change: Callable[[pa.DataType], pa.DataType
 
 def refuse_foreign_type(field: pa.Field, owner: str) -> None:
     """Raises `InputError` if only another library knows what the values of this kept column mean."""
-    # Arrow leaves the name in the metadata if the type's library is not loaded.
-    stored = (field.metadata or {}).get(b"ARROW:extension:name", b"").decode()
-    if (name := getattr(field.type, "extension_name", stored)) and not name.startswith(_PLAIN_EXTENSIONS):
+    if (name := _extension_of(field)) and not name.startswith(_PLAIN_EXTENSIONS):
         raise InputError(f"{owner} has {field.name!r} as {name}, which cannot be kept; convert it to text")
     if hasattr(field.type, "index_type"):
         refuse_foreign_type(field.with_type(field.type.value_type), owner)
     for at in range(field.type.num_fields):
         refuse_foreign_type(field.type.field(at).with_name(field.name), owner)
+
+
+def refuse_period(field: pa.Field, owner: str) -> None:
+    """Raises `InputError` for ids or a feature of that type, as the engine's reader of Parquet does."""
+    if _extension_of(field) == "pandas.period":
+        raise InputError(
+            f"{owner}: column {field.name!r} is a Period of pandas, which is stored as a count from 1970; "
+            "convert it to text or a number"
+        )
+
+
+def _extension_of(field: pa.Field) -> str:
+    # Arrow leaves the name in the metadata if the type's library is not loaded.
+    stored = (field.metadata or {}).get(b"ARROW:extension:name", b"").decode()
+    return str(getattr(field.type, "extension_name", stored))

@@ -88,7 +88,7 @@ class _File:
                 runs = zip([0, *(place + 1 for place in places)], [*places, len(batch)], strict=True)
                 writer.write_table(pa.Table.from_batches([batch[first:stop] for first, stop in runs]))
                 bad += [batch.slice(place, 1) for place in places]
-        cells = zip(*map(texts, pa.Table.from_batches(bad).columns), strict=True)
+        cells = zip(*map(texts, pa.Table.from_batches(bad, batch.schema).columns), strict=True)
         rows, name = np.flatnonzero(self.faults), copies.naming_originals(self.path)
         return [[name, row, _FAULTS[self.faults[row]], *own] for row, own in zip(rows, cells, strict=True)]
 
@@ -159,6 +159,40 @@ def _as_numbers(ids: pa.Array) -> np.ndarray:
     return ids.fill_null(0).to_numpy().astype(np.uint64)
 
 
+def _judged(paths: Sequence[str], reading: Reading, keep: Sequence[str]) -> list[_File]:
+    reading = reading._replace(vector_column=vector_column_of(paths, reading.vector_column))
+    files = list(in_parallel(lambda path: _File(path, reading, keep), paths, 4))
+    _judge_together(files)
+    return files
+
+
+@contextlib.contextmanager
+def as_ingested(
+    paths: Sequence[str | os.PathLike[str]], reading: Reading, keep: Sequence[str], batch_count: int
+) -> Iterator[tuple[list[str | os.PathLike[str]], int]]:
+    """Yields the local input of a job without the bad rows that no batch can have had, and how many those are.
+
+    Each path is one feed, unless the job had a single batch. A feed that has bad rows becomes a temporary folder.
+    """
+    good, count = list[str | os.PathLike[str]](), 0
+    with tempfile.TemporaryDirectory(prefix="kestrel-") as scratch:
+        for number, feed in enumerate([paths] if batch_count == 1 else ([path] for path in paths)):
+            try:
+                files = _judged(listing.local_files(feed), reading, keep)
+            except InputError:  # `ingest --reject-to` refuses such a feed.
+                files = []
+            if not (bad := sum(int(np.count_nonzero(file.faults)) for file in files)):
+                good += feed
+                continue
+            os.mkdir(folder := ConvertedFile(f"{scratch}/{number}"))
+            folder.features, folder.require_unchanged = getattr(feed[0], "features", ()), lambda: None
+            for at, file in enumerate(file for file in files if not file.faults.all()):
+                file.split(f"{folder}/{at:09}.parquet")
+            good.append(folder)
+            count += bad
+        yield good, count
+
+
 @contextlib.contextmanager
 def sifted(
     paths: Sequence[str | os.PathLike[str]], reading: Reading, keep: Sequence[str], rejects: Rejects
@@ -176,9 +210,7 @@ def sifted(
         tempfile.TemporaryDirectory(prefix="kestrel-") as folder,
     ):
         names = listing.local_files(local)
-        reading = reading._replace(vector_column=vector_column_of(local, reading.vector_column))
-        files = list(in_parallel(lambda path: _File(path, reading, keep), names, 4))
-        _judge_together(files)
+        files = _judged(names, reading, keep)
         spoilt = {
             file: ConvertedFile(f"{folder}/{number}.parquet")
             for number, file in enumerate(files)

@@ -55,10 +55,20 @@ def values_of(given: str, column: str) -> list[Any]:
     if _LIKE_MANY.fullmatch(given) or (os.path.exists(given) and not os.path.isdir(given)):
         raise InputError(
             f"--exclude would take {given!r} for one value; name a file as {column}=@FILE, "
-            f"or that very value with --where {column}!=VALUE"
+            f"or that very value with --where \"{column} != 'VALUE'\""
         )
     # A null is listed as an empty text is.
-    return [Cell(given)] if given else ["", None]
+    return [Remarked(given)] if given else ["", None]
+
+
+def parts_of(text: str) -> list[str]:
+    """The values that a text would name if it were a list, or cards with a remark."""
+    if text.isalnum():
+        return []
+    items = [item.strip(" '\"()[]{}") for item in re.split(f"[{_SEPARATORS}\n]", text)]
+    words = (word.strip(".") for word in re.findall(r"[\w.-]+", text))
+    parts = [*(items if len(items) > 1 else ()), *filter(_LIKE_A_CARD.fullmatch, words)]
+    return [part for part in parts if part not in ("", text.strip())]
 
 
 def read_values(path: str, column: str) -> list[Any]:
@@ -214,6 +224,5 @@ def _cell(row: list[str], header: _Header, path: str, column: str, quoted: set[s
         )
     if re.fullmatch(r"\d[.,]\d+E\+\d+", cell):
         raise InputError(f"{path} has {cell}, which a spreadsheet has rounded; save that column as text")
-    first, *others = cell.split() or [""]
-    is_remarked = len(row) == 1 and others and cell not in quoted and _LIKE_A_CARD.fullmatch(first)
+    is_remarked = len(row) == 1 and cell not in quoted and parts_of(cell)
     return Remarked(cell) if is_remarked else Cell(cell)

@@ -12,11 +12,12 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
 
-from kestrel.core.text import from_cell, texts, with_stray_bytes
+from kestrel.core.text import from_cell, with_stray_bytes
 from kestrel.errors import InputError
 from kestrel.io.drift import parse_type
 from kestrel.io.keys import hashes
-from kestrel.io.value_list import Cell, Remarked, Title
+from kestrel.io.value_list import Cell, Remarked, Title, parts_of
+from kestrel.results.clock_times import is_clock_time, parse_clock_time
 from kestrel.results.reader import Among
 
 #: Columns with the values that they must have, or conditions as `--where` takes them.
@@ -39,6 +40,12 @@ class _Unquoted(str):
     __slots__ = ()
 
 
+class _Bare(str):
+    """A value of `--where` without quotes around it, which the user may have meant for a list."""
+
+    __slots__ = ()
+
+
 class Condition(NamedTuple):
     """With `=` a row must have one of the values, and with `!=` none. An order has one value."""
 
@@ -50,6 +57,13 @@ class Condition(NamedTuple):
         shown = [str(value) for value in self.values if not isinstance(value, _Unquoted | None)]
         listed = " or ".join(shown) if len(shown) <= 5 else f"one of {len(shown):,} values"
         return f"{self.column} {'is not' if self.operator == '!=' else self.operator} {listed}"
+
+    def doubts(self) -> dict[str, list[str]]:
+        """Each value that may be a list, or a card with a remark, with those of its parts that are not values too."""
+        plain = {value for value in self.values if isinstance(value, str)}
+        unquoted = (str(value) for value in self.values if isinstance(value, Remarked | _Bare))
+        parts = {value: [part for part in parts_of(value) if part not in plain] for value in unquoted}
+        return {value: own for value, own in parts.items() if own}
 
 
 def conditions(where: Where, exclude: Mapping[str, Any] | None, names: Sequence[str]) -> list[Condition]:
@@ -100,6 +114,8 @@ def _parse(text: str, names: Sequence[str]) -> Condition:
         raise InputError(f"--where is {text!r}; give each condition a --where of its own")
     # A null is listed as an empty text is.
     values = _listed(name, value) if value or operator in _ORDERS else ["", None]
+    if value and operator not in _ORDERS and (value.strip() == found[4].strip() or re.search("['\"]", value)):
+        values = [_Bare(value)]
     is_plain = operator in _ORDERS or (space and not found[4].startswith("="))
     meant = value if is_plain else _unquoted(value.removeprefix("="))
     return Condition(name, operator, values + [_Unquoted(meant)] * (meant not in (value, "")))
@@ -121,7 +137,6 @@ class Filter:
             [value for value in each.values if isinstance(value, _Unquoted) and each.values.count(value) == 1]
             for each in tests
         ]
-        self._remarks = list(map(_remarks, tests))
 
     def passing(self, piece: pa.Table) -> pa.Table:
         """Raises `InputError` for a value that its column cannot be compared with."""
@@ -155,8 +170,7 @@ class Filter:
     ) -> pa.ChunkedArray:
         if operator in _ORDERS:
             return _in_order(column, operator, values[0])
-        # Times of day and durations are known only by the texts of those that a piece holds.
-        if (sets := self._sets.get(number)) is None or _is_unparsed(column.type):
+        if (sets := self._sets.get(number)) is None:
             from_files = [each.encode() for each in _spellings(values) if isinstance(each, Cell)]
             sets = self._sets[number] = _value_set(column, values), pa.array(from_files, pa.binary())
         wanted, cells = sets
@@ -166,12 +180,6 @@ class Filter:
                 raise InputError(
                     f"--where takes quotes, spaces and = to the letter, and {name} also has {meant!r}; "
                     f"put a space before the operator, as in \"{name} {operator} '{meant}'\""
-                )
-        if column.type == pa.string() and (remarks := self._remarks[number]):
-            for card in column.filter(pc.is_in(column, pa.array(remarks.keys())))[:1].to_pylist():
-                raise InputError(
-                    f"the line {remarks[card]!r} may be one value, or {card!r} and a remark; "
-                    "remove the remark, or put the value in quotes"
                 )
         is_among = pc.is_in(comparable(column), wanted)
         if column.type == pa.string() and len(cells):
@@ -184,13 +192,6 @@ _HASHED = pa.string(), pa.binary(), pa.uuid()
 _UNFIT = pa.ArrowException, ValueError, ArithmeticError
 
 
-def _remarks(condition: Condition) -> dict[str, str]:
-    """By their first words, the lines that may have a remark, unless that word is a value too."""
-    plain = {value for value in condition.values if isinstance(value, Cell)}
-    lines = (value for value in condition.values if isinstance(value, Remarked))
-    return {word: str(line) for line in lines if (word := line.split()[0]) not in plain}
-
-
 def _fits(column: pa.ChunkedArray, operator: str, value: Any) -> bool:
     try:
         _in_order(column, operator, value) if operator in _ORDERS else _value_set(column, [value])
@@ -199,10 +200,6 @@ def _fits(column: pa.ChunkedArray, operator: str, value: Any) -> bool:
     except _UNFIT:
         return False
     return True
-
-
-def _is_unparsed(kind: pa.DataType) -> bool:
-    return pa.types.is_duration(kind) or pa.types.is_time(kind)
 
 
 def _in_order(column: pa.ChunkedArray, operator: str, text: str) -> pa.ChunkedArray:
@@ -219,8 +216,6 @@ def _in_order(column: pa.ChunkedArray, operator: str, text: str) -> pa.ChunkedAr
         bound = pa.scalar(Decimal(f"{Decimal(text):f}") if Decimal(text).is_finite() else text)
         with contextlib.suppress(pa.ArrowInvalid):
             bound = bound.cast(kind)
-    elif pa.types.is_time(kind):
-        bound = pa.scalar(f"1970-01-01 {text}").cast(pa.timestamp("ns")).cast(kind)
     else:
         bound = _scalar(text, kind).cast(column.type)
     return pc.call_function(_ORDERS[operator], [column, bound])
@@ -228,7 +223,7 @@ def _in_order(column: pa.ChunkedArray, operator: str, text: str) -> pa.ChunkedAr
 
 def _spellings(values: list[Any]) -> list[Any]:
     """The values, and for each that a CSV has marked as no formula, the text itself."""
-    marked = (each for each in values if isinstance(each, str) and each[:1] == "'")
+    marked = (each for each in values if isinstance(each, str) and "'" in each)
     return [
         *values,
         *(
@@ -250,15 +245,7 @@ def _value_set(column: pa.ChunkedArray, values: list[Any]) -> pa.Array:
         column = plain
     if plain.type not in (pa.string(), pa.binary()):
         values = [None if isinstance(value, str) and not value else value for value in values]
-    if _is_unparsed(column.type):
-        # Arrow cannot parse these.
-        listed = dict(zip(texts(distinct := column.unique()), distinct, strict=True))
-        values = [
-            listed.get(value) if isinstance(value, str) else _scalar(value, column.type) for value in values
-        ]
-        scalars = [value for value in values if value is not None]
-    else:
-        scalars = [_scalar(value, column.type) for value in values]
+    scalars = [_scalar(value, column.type) for value in values]
     wanted = pa.chunked_array([[scalar.cast(plain.type) for scalar in scalars]], plain.type)
     if plain.type == pa.string():
         raw = [with_stray_bytes(value) for value in values if isinstance(value, str)]
@@ -269,7 +256,7 @@ def _value_set(column: pa.ChunkedArray, values: list[Any]) -> pa.Array:
 def _scalar(value: Any, kind: pa.DataType) -> pa.Scalar:
     """`value` with nothing lost, in a type that can be cast to a column's `kind`."""
     if isinstance(value, pa.Scalar):
-        if value.type == kind and _is_unparsed(kind):
+        if value.type == kind and is_clock_time(kind):
             return value
         value = np.float32(value.as_py()) if value.type == pa.float32() and value.is_valid else value.as_py()
     if isinstance(value, float | np.floating) and not pa.types.is_floating(kind) and value.is_integer():
@@ -281,6 +268,8 @@ def _scalar(value: Any, kind: pa.DataType) -> pa.Scalar:
         value = str(value)
     if value is None:
         return pa.scalar(None)
+    if isinstance(value, str) and is_clock_time(kind):
+        return parse_clock_time(value, kind)
     if kind == pa.uuid():
         return pa.scalar(value if isinstance(value, bytes) else uuid.UUID(str(value)).bytes)
     if isinstance(value, str) and (pa.types.is_binary(kind) or pa.types.is_fixed_size_binary(kind)):

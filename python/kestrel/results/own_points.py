@@ -1,6 +1,7 @@
 """Opens the input that a result was made from, and refuses any other. A folder holds no vectors, so the user names it."""
 
 import contextlib
+import os
 import tempfile
 from collections.abc import Iterator
 from typing import Any, NamedTuple
@@ -14,10 +15,12 @@ from kestrel import _native
 from kestrel.core.parallel import in_parallel
 from kestrel.errors import InputError
 from kestrel.io import inputs, kept_files, keys
-from kestrel.io.source import Source
+from kestrel.io.lake import copies
+from kestrel.io.rejects import as_ingested
+from kestrel.io.source import Reading, Source
 from kestrel.results import first_rows
 from kestrel.results.id_set import IdSet
-from kestrel.results.reader import RowReader
+from kestrel.results.reader import RowReader, kept_names
 
 #: A stored distance is a rounded float32. This allows for several times that rounding.
 _TOLERANCE = 1e-6
@@ -50,7 +53,29 @@ class OwnPoints(NamedTuple):
 
 @contextlib.contextmanager
 def opened(result: RowReader, points: Any, reading: dict[str, Any]) -> Iterator[OwnPoints]:
-    """Raises `InputError` unless `points` have the ids and the vectors that `result` was made from."""
+    """Raises `InputError` unless `points` have the ids and the vectors that `result` was made from.
+
+    Files may also have bad rows, which `ingest --reject-to` will have left out.
+    """
+    report, paths = result.report, points if isinstance(points, list | tuple) else [points]
+    with contextlib.ExitStack() as stack:
+        try:
+            own = stack.enter_context(_opened(result, points, reading))
+        except InputError:
+            if "batches" not in report or not all(isinstance(path, str | os.PathLike) for path in paths):
+                raise
+            names = reading.get("id_column", "id"), reading.get("vector_column", "vector")
+            options = Reading.of(*names, True, report.get("metric", "euclidean"))
+            local = stack.enter_context(copies.of_inputs(paths, options[:2], (), kept_names(report)))
+            good, count = stack.enter_context(as_ingested(local, options, (), len(report["batches"])))
+            if not count:
+                raise
+            own = stack.enter_context(_opened(result, good, reading))
+        yield own
+
+
+@contextlib.contextmanager
+def _opened(result: RowReader, points: Any, reading: dict[str, Any]) -> Iterator[OwnPoints]:
     report = result.report
     with contextlib.ExitStack() as stack:
 
@@ -140,6 +165,10 @@ def _are_its_points(result: RowReader, own: OwnPoints) -> bool:
     """
     if digest := result.report.get("points_digest"):
         return int(digest, 16) == sum(int(source.points.validate(), 16) for source, _ in own.sources) % 2**128
+    if own.left_out and (marks := result.report.get("batch_digests")):
+        given = (_digest(source)[: len(marks[0])] for source, _ in own.sources)
+        if sorted(given) != sorted(marks):
+            return False
     with tempfile.TemporaryFile(prefix="kestrel-") as file:
         runs = []
         for shard in own.shards():

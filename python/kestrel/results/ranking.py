@@ -10,10 +10,12 @@ import pyarrow.compute as pc
 from kestrel.core.options import whole_number
 from kestrel.core.parallel import in_parallel
 from kestrel.core.result_format import wide_id_type
+from kestrel.core.text import from_cell, texts
 from kestrel.errors import InputError, NotFoundError
-from kestrel.io.kept import KEY_NAME
+from kestrel.io.value_list import Cell
 from kestrel.results.conditions import Condition, Filter, Where, comparable, conditions
 from kestrel.results.id_set import IdSet
+from kestrel.results.identity import identifying_column
 from kestrel.results.reader import WHOLE_PARTS_AT_ONCE, Among, Rankable, Scores, kept_names, row_schema
 from kestrel.results.stand_ins import matching, stand_ins
 
@@ -60,12 +62,14 @@ def rank(
     require_kept(
         result, [each.column for each in chosen + excluded if each.column != "id"] + ([by] if by else [])
     )
+    for each in chosen + excluded:
+        _refuse_misread(result, each)
     patterns = [batch] if isinstance(batch, str) else [] if batch is None else list(batch)
     batches = () if batch is None else _batch_names(result, patterns)
     if earlier:
         compared = (stand_ins(result, patterns, earlier) or batches) if batches else None
         listed = rank(earlier, top, where, compared, by)
-        column = by or _identifying_column(result, earlier)
+        column = by or identifying_column(result, earlier)
         excluded.append(Condition(column, "!=", list(listed[column])))
     tests = Filter(chosen + excluded)
 
@@ -109,18 +113,26 @@ def _row_count(result: Rankable) -> int:
     return result.report.get("queries", result.report["points"])
 
 
-def _identifying_column(result: Rankable, earlier: Rankable) -> str:
-    """The column by which a point is the same in both. Where there is a key, `id` is only a row's number."""
-    sides = result, earlier
-    # The reports of earlier releases do not name their key, but a column `id` of keys is kept under one name.
-    guesses = (KEY_NAME for each in sides if "key" not in each.report and KEY_NAME in kept_names(each.report))
-    if not (key := result.report.get("key") or earlier.report.get("key") or next(guesses, None)):
-        return "id"
-    if lacking := [each.name for each in sides if key not in kept_names(each.report)]:
-        raise InputError(
-            f"points are known by their {key}, which {lacking[0]} lacks; say what to compare, with --by"
-        )
-    return key
+def _refuse_misread(result: Rankable, condition: Condition) -> None:
+    """Raises `InputError` for a value such as `C1,C2` or `stolen C7`, if no point has it and some point has a part of it."""
+
+    def held(values: set[str]) -> set[str]:
+        sought = Filter([Condition(name, "=", list(map(Cell, values)))])
+        pieces = map(sought.passing, result.kept([name], (), sought.among(types))) if values else ()
+        return {text.strip() for piece in pieces for text in texts(piece[name].unique())}
+
+    name, types = condition.column, result.report.get("kept") or {}
+    doubts = condition.doubts() if types.get(name) == "string" else {}
+    if not doubts or not (parts := held(set().union(*doubts.values()))):
+        return
+    doubts = {value: own for value, own in doubts.items() if not parts.isdisjoint(own)}
+    whole = held(set(doubts))
+    for value, own in doubts.items():
+        if whole.isdisjoint([value.strip(), from_cell(value).strip()]):
+            raise InputError(
+                f"no point has {value!r} for its {name}, but some have {min(parts.intersection(own))!r}; give each value a --where "
+                f"or a line of its own, without remarks, or put that very value in quotes, as in \"{name} != 'a,b'\""
+            )
 
 
 def require_kept(result: Rankable, wanted: Sequence[str]) -> None:

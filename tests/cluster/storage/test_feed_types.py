@@ -1,7 +1,10 @@
 """A feed takes the kept types of its dataset, and `verify` knows that."""
 
+from decimal import Decimal
+
 import pyarrow.parquet as pq
 import pytest
+from kestrel.errors import InputError
 
 
 def test_days_whose_values_look_different_are_taken_unchanged_and_verified(rig, tmp_path):
@@ -54,11 +57,36 @@ def test_a_datasets_amounts_may_be_spelt_in_several_ways(rig, tmp_path):
     rig.kestrel("verify", *feeds, tmp_path / "out")
 
 
-@pytest.mark.xfail(strict=True, reason="a dataset's column of numbers never becomes one of text")
-@pytest.mark.parametrize("cells", [("94103", "02134"), ("1.1", "1.10")])
-def test_codes_stay_apart_though_the_first_days_looked_like_numbers(rig, tmp_path, cells):
-    name = f"codes-{len(cells[0])}"
-    for day, cell in enumerate(cells):
-        (feed := tmp_path / f"{day}.csv").write_text(f"id,x,code\n{day},{day},{cell}\n")
-        rig.client.ingest(name, feed, keep="code")
-    assert len(set(rig.client.run(name, name, 1).to_arrow()["code"].to_pylist())) == 2
+def test_a_code_with_a_zero_in_front_joins_numbers_only_once_they_are_text(rig, tmp_path):
+    """It may or may not be the first day's code, whose zero a spreadsheet may have taken."""
+    feeds = [tmp_path / f"{day}.csv" for day in range(4)]
+    for day, cell in enumerate(cells := ["2134", "02134", "1.1", "1.10"]):
+        feeds[day].write_text(f"id,x,code\n{day},{day},{cell}\n")
+    first = rig.client.ingest("codes", feeds[0], keep="code")
+    with pytest.raises(InputError, match="ingest the earlier batches again"):
+        rig.client.ingest("codes", feeds[1], keep="code")
+    rig.client.drop("codes", first.name)
+    for day in (1, 0, 2, 3):
+        rig.client.ingest("codes", feeds[day], keep="code")
+    assert rig.client.run("codes", "codes", 1).to_arrow().sort_by("id")["code"].to_pylist() == cells
+
+
+def test_fractions_are_taken_after_a_day_of_whole_amounts(rig, tmp_path):
+    amounts = [str(2**53 + 1), "19.99", "7", "0.125"]
+    feeds = [tmp_path / f"{day}.csv" for day in range(len(amounts))]
+    for day, amount in enumerate(amounts):
+        feeds[day].write_text(f"id,x,amount\n{day},{day},{amount}\n")
+    for feed in 2 * feeds:
+        rig.client.ingest("whole", feed, keep="amount")
+    result = rig.client.run("whole", "whole", 1, scores=True)
+    assert result.to_arrow().sort_by("id")["amount"].to_pylist() == list(map(Decimal, amounts))
+    assert result.outliers(where=["amount > 7.5", "amount < 20"])["id"].to_pylist() == [1]
+    assert result.outliers(where="amount=7")["id"].to_pylist() == [2]
+
+
+def test_a_datasets_amounts_may_be_missing_or_in_javas_spelling(rig, tmp_path):
+    for day, rows in enumerate(["0,0,1.5", "1,1,1.0E7\n2,2,NaN\n3,3,NA"]):
+        (feed := tmp_path / f"{day}.csv").write_text(f"id,x,amount\n{rows}\n")
+        rig.client.ingest("java", feed, keep="amount")
+    found = rig.client.run("java", "java", 1)
+    assert found.to_arrow().sort_by("id")["amount"].to_pylist() == [1.5, 1e7, None, None]

@@ -10,7 +10,9 @@ use bytemuck::cast_slice;
 use parquet::basic::Type as Physical;
 use parquet::column::page::{Page, PageMetadata, PageReader};
 use parquet::column::reader::ColumnReaderImpl;
-use parquet::data_type::{DataType, DoubleType, FixedLenByteArrayType, FloatType, Int32Type, Int64Type};
+use parquet::data_type::{
+    BoolType, DataType, DoubleType, FixedLenByteArrayType, FloatType, Int32Type, Int64Type,
+};
 use parquet::errors::ParquetError;
 use parquet::file::metadata::ColumnChunkMetaData;
 
@@ -63,6 +65,9 @@ impl Column<'_> {
             Physical::DOUBLE => self.decode::<DoubleType>(wanted, sink, |values| cast_slice(values).into()),
             Physical::INT32 => self.decode::<Int32Type>(wanted, sink, |values| cast_slice(values).into()),
             Physical::INT64 => self.decode::<Int64Type>(wanted, sink, |values| cast_slice(values).into()),
+            Physical::BOOLEAN => self.decode::<BoolType>(wanted, sink, |flags| {
+                flags.iter().flat_map(|&flag| u32::from(flag).to_le_bytes()).collect()
+            }),
             _ => self.decode::<FixedLenByteArrayType>(wanted, sink, |halves| {
                 halves.iter().flat_map(|half| half.data()).copied().collect()
             }),

@@ -40,13 +40,30 @@ fn end_of(chunk: &ColumnChunkMetaData) -> i64 {
 
 /// Whether Arrow's schema says that the tensors in `column` are stored in another order than their own.
 pub(super) fn has_permuted_tensors(metadata: &ParquetMetaData, column: &str) -> bool {
+    columns_where(metadata, is_permuted).iter().any(|name| name == column)
+}
+
+/// The columns that hold pandas' months, days and so on. To Parquet they are plain integers.
+pub(super) fn periods(metadata: &ParquetMetaData) -> Vec<String> {
+    columns_where(metadata, |field| {
+        field.custom_metadata().into_iter().flatten().any(|entry| entry.value() == Some("pandas.period"))
+    })
+}
+
+/// The names of the fields of Arrow's schema that pass `test`.
+fn columns_where(metadata: &ParquetMetaData, test: fn(arrow_ipc::Field<'_>) -> bool) -> Vec<String> {
     let mut entries = metadata.file_metadata().key_value_metadata().into_iter().flatten();
     let encoded = entries.find(|entry| entry.key == "ARROW:schema").and_then(|entry| entry.value.as_ref());
     let bytes = encoded.and_then(|text| BASE64_STANDARD.decode(text).ok()).unwrap_or_default();
     // A marker and a length come before the message.
     let message = bytes.get(8..).and_then(|bytes| arrow_ipc::root_as_message(bytes).ok());
     let fields = message.and_then(|message| message.header_as_schema()?.fields());
-    fields.into_iter().flatten().filter(|field| field.name() == Some(column)).any(is_permuted)
+    fields
+        .into_iter()
+        .flatten()
+        .filter(|&field| test(field))
+        .filter_map(|field| Some(field.name()?.into()))
+        .collect()
 }
 
 /// A tensor's parameters are JSON in its field's metadata.

@@ -134,6 +134,12 @@ impl Table {
         let names = if has_lists { vec![&names[..]] } else { names.split(',').collect() };
         let (vectors, elements): (Vec<_>, _) = names.into_iter().map(leaf).collect::<Result<_, _>>()?;
 
+        let periods = footer::periods(&metadata);
+        let mut used = ids.iter().chain(&vectors).map(|&leaf| schema.get_column_root(leaf).name());
+        if let Some(name) = used.find(|name| periods.iter().any(|period| period == name)) {
+            return Err(Problem::Period(name.into()));
+        }
+
         let (mut groups, mut rows) = (Vec::new(), 0);
         for group in metadata.row_groups().iter().filter(|group| group.num_rows() != 0) {
             let count =
@@ -414,7 +420,10 @@ fn element_of_feature(column: &ColumnDescriptor) -> Option<Element> {
         IdType { bits: 64, .. } => Element::U64,
         _ => Element::U32,
     });
-    integer.or(float_type(column).filter(|_| column.path().parts().len() == 1 && column.max_rep_level() == 0))
+    // `Column` widens a boolean to 32 bits.
+    let flag = (column.physical_type() == Physical::BOOLEAN).then_some(Element::U32);
+    let is_flat = column.path().parts().len() == 1 && column.max_rep_level() == 0;
+    integer.or(flag).or(float_type(column)).filter(|_| is_flat)
 }
 
 fn float_type(column: &ColumnDescriptor) -> Option<Element> {

@@ -177,7 +177,14 @@ class JobResult(Questions):
             stored = self._stored
             with stored.fetching(stored.files if needs_kept else []) as fetch:
                 for data in in_parallel(fetch, stored.files, _FILES_AHEAD):
-                    yield from _parquet(data).iter_batches(columns=columns)
+                    known = (file := _parquet(data)).schema_arrow.names
+                    for name in (
+                        name for name in columns or () if {name, name.split(".")[0]}.isdisjoint(known)
+                    ):
+                        raise InputError(
+                            f"job {self.record.job} has no column {name!r}; see its report's `kept`"
+                        )
+                    yield from file.iter_batches(columns=columns)
 
     def __arrow_c_stream__(self, requested_schema=None):
         """Lets Polars, DuckDB and others stream the rows themselves."""

@@ -57,14 +57,14 @@ class _ArrowFile:
         if not self._is_stream:
             refuse_joined(path, source, b"ARROW1", source.seek(0, os.SEEK_END))
         source.seek(0)
-        with self._blaming_the_file():
+        with blaming_the_file(self._path, "an Arrow file"):
             self._reader = (pa.ipc.open_stream if self._is_stream else pa.ipc.open_file)(source)
         self.schema = self._reader.schema
 
     def batches(self, vectors: Sequence[str], others: "pa.Schema") -> "Iterator[list[pa.Array]]":
         from kestrel.io.kept_types import cast_to
 
-        with self._blaming_the_file():
+        with blaming_the_file(self._path, "an Arrow file"):
             for batch in self._whole_batches():
                 batch.select([*vectors, *others.names]).validate(full=True)
                 yield [batch[name] for name in vectors] + [
@@ -72,7 +72,7 @@ class _ArrowFile:
                 ]
 
     def is_empty(self) -> bool:
-        with self._blaming_the_file():
+        with blaming_the_file(self._path, "an Arrow file"):
             return not any(map(len, self._whole_batches()))
 
     def _whole_batches(self) -> "Iterator[pa.RecordBatch]":
@@ -94,16 +94,18 @@ class _ArrowFile:
                 f"{self._path} lacks the end of its stream, so it may be cut short; close its writer, or copy it again"
             )
 
-    @contextlib.contextmanager
-    def _blaming_the_file(self) -> Iterator[None]:
-        import pyarrow as pa
 
-        try:
-            yield
-        except (KestrelError, MemoryError):
-            raise
-        except (pa.ArrowException, OSError) as error:
-            raise InputError(f"{self._path} is not an Arrow file, or is damaged: {error}") from None
+@contextlib.contextmanager
+def blaming_the_file(path: str, form: str) -> Iterator[None]:
+    """Turns Arrow's errors into an `InputError` that says the file is not of that `form`."""
+    import pyarrow as pa
+
+    try:
+        yield
+    except (KestrelError, MemoryError):
+        raise
+    except (pa.ArrowException, OSError) as error:
+        raise InputError(f"{path} is not {form}, or is damaged: {error}") from None
 
 
 def refuse_joined(path: str, source: store.Reader, magic: bytes, stop: int) -> None:
@@ -210,6 +212,8 @@ def vector_column_of(paths: Sequence[str | os.PathLike[str]], asked: str) -> str
 def _choose(
     path: str, schema: "pa.Schema", names: Sequence[str], keep: Sequence[str], leave_out: Sequence[str]
 ) -> _Roles:
+    from kestrel.io.kept_types import refuse_period
+
     ids = columns.of_ids(names[0], schema.names, path, columns.named(names[1]))
     spelt = {name: columns.find(name, schema.names, path) for name in [*keep, *leave_out]}
     chosen = columns.of_vectors(schema, ids, names[1], list(spelt.values()))
@@ -224,6 +228,7 @@ def _choose(
             raise InputError(f"{path} has no column {name!r}, only {schema.names}; set {option}")
         if len(schema.get_all_field_indices(name)) > 1:
             raise InputError(f"{path} has several columns called {name!r}; rename them")
+        refuse_period(schema.field(name), path)
     if commas := [name for name in vectors if "," in name]:
         raise InputError(f"{path} has a comma in the name of its feature {commas[0]!r}; rename it")
     return _Roles(vectors, ids, others)

@@ -28,6 +28,8 @@ _LIKE_ROWS = re.compile(
 _TEXT_BYTES_MAX = 64 << 10
 #: A record in a list, or under a row's number.
 _RECORD = re.compile(rb'(?:\[|"\d+"\s*:)\s*\{([^{}]*)')
+#: A record of averages, as scikit-learn puts them below those of the classes.
+_LABELLED_RECORD = re.compile(rb'"\w+ avg"\s*:\s*\{([^{}]*)')
 #: A key, and any fraction of its number.
 _NUMBER = re.compile(rb'"([^"]*)"\s*:\s*-?\d+(\.\d)?')
 #: A key of JSON that holds a number, a list, or numbers by row. Statistics of a column are none of those.
@@ -62,7 +64,10 @@ def _has_records(text: bytes, inputs: Sequence[store.Object]) -> bool:
     for key, fraction in _NUMBER.findall(text):
         if key.isdigit():
             by_row[key].append(fraction)
-    records = [[fraction for _, fraction in _NUMBER.findall(each)] for each in _RECORD.findall(text)]
+    # Where records of averages have the same fields, as in a report on classes 0 and 1, the numbers are labels.
+    labelled = [dict(_NUMBER.findall(each)).keys() for each in _LABELLED_RECORD.findall(text)]
+    numbered = (dict(_NUMBER.findall(each)) for each in _RECORD.findall(text))
+    records = [list(fields.values()) for fields in numbered if fields.keys() not in labelled]
     has_rows = any(len(row) > 1 and any(row) for row in [*records, *by_row.values()])
     return has_rows or len(columns & keys) >= (1 if len(columns) == 1 else 2)
 

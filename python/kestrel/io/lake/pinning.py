@@ -5,7 +5,6 @@ A path is a file, a folder, a glob or a table. Whatever is written after it has 
 
 from __future__ import annotations
 
-import contextlib
 import itertools
 import json
 import os
@@ -18,12 +17,12 @@ import pyarrow.parquet as pq
 import xxhash
 
 from kestrel.core.parallel import in_parallel
-from kestrel.errors import InputError, KestrelError, NotFoundError
+from kestrel.errors import InputError, NotFoundError
 from kestrel.io.columns import NO_IDS, find, of_ids
-from kestrel.io.kept_types import refuse_foreign_type
+from kestrel.io.kept_types import refuse_foreign_type, refuse_period
 from kestrel.io.lake import listing, logs, store, tables
 from kestrel.io.lake.contents import Contents
-from kestrel.io.lake.conversion import refuse_joined
+from kestrel.io.lake.conversion import blaming_the_file, refuse_joined
 from kestrel.io.lake.listing import REQUESTS_AT_ONCE
 from kestrel.io.lake.tables import Column, Members
 
@@ -135,7 +134,7 @@ class ParquetRows:
 
     def __init__(self, pinned: PinnedFile):
         self._pinned, self._url = pinned, pinned.object.url
-        with self._blaming_the_file():
+        with blaming_the_file(self._url, "Parquet"):
             self._file = pq.ParquetFile(
                 pinned.reader(),
                 buffer_size=_BUFFER_BYTES,
@@ -177,6 +176,8 @@ class ParquetRows:
             raise InputError(
                 f"{self._url} has no column {absent[0]!r}, only {list(self.types)}; set --{role}-column"
             )
+        for name in names:
+            refuse_period(self._stored[name], self._url)
 
     def has_ids(self, name: str, asked: Sequence[str] = ()) -> bool:
         """False if its rows are to be numbered. See `columns.of_ids`."""
@@ -233,7 +234,7 @@ class ParquetRows:
         """Spark writes times as INT96. Arrow reads them as nanoseconds, and silently wraps those that do not fit."""
         paths = [leaf.path for leaf in self._file.schema if leaf.physical_type == "INT96"]
         for path in (path for path in paths if f"{path}.".startswith(f"{stored}.")):
-            with self._blaming_the_file():
+            with blaming_the_file(self._url, "Parquet"):
                 options = {"metadata": self._file.metadata, "buffer_size": _BUFFER_BYTES, "pre_buffer": False}
                 file = pq.ParquetFile(self._pinned.reader(), coerce_int96_timestamp_unit="ms", **options)
                 for batch in file.iter_batches(columns=[path], use_threads=False):
@@ -298,7 +299,7 @@ class ParquetRows:
             if max(at, start) >= min(end, stop):
                 continue
             rows = min(rows_max, self._batch_rows(group, stored))
-            with self._blaming_the_file():
+            with blaming_the_file(self._url, "Parquet"):
                 for batch in self._file.iter_batches(rows, [group], stored, use_threads=False):
                     first, last = max(at, start), min(at + len(batch), stop)
                     if first < last:
@@ -346,15 +347,6 @@ class ParquetRows:
         if first == last:
             return batch
         return batch.take(np.delete(np.arange(len(batch)), self._deleted[first:last] - position))
-
-    @contextlib.contextmanager
-    def _blaming_the_file(self) -> Iterator[None]:
-        try:
-            yield
-        except (KestrelError, MemoryError):
-            raise
-        except (pa.ArrowException, OSError) as error:
-            raise InputError(f"{self._url} is not Parquet, or is damaged: {error}") from None
 
 
 def range_indexes(schema: pa.Schema) -> dict[str, range]:

@@ -1,0 +1,61 @@
+"""A job's readers take the feeds that it was made from, and pass over nothing that they are asked."""
+
+import kestrel
+import numpy as np
+import pandas as pd
+import pytest
+from kestrel import cli
+from kestrel.errors import InputError, WrongResultError
+
+
+@pytest.mark.parametrize(
+    ("form", "prefix", "days"), [("parquet", "", 2), ("csv", "t", 2), ("parquet", "t", 1), ("csv", "", 1)]
+)
+def test_an_export_is_checked_against_feeds_whose_bad_rows_were_left_out(
+    rig, tmp_path, capsys, form, prefix, days
+):
+    """Each feed has a missing value and a repeat, and the second also repeats a row of the first."""
+    name, out = f"{form}-{prefix}{days}", str(tmp_path / "out")
+    feeds = [str(tmp_path / f"{day}.{form}") for day in range(days)]
+
+    def write(day: int, scale: int = 1) -> None:
+        frame = pd.DataFrame(
+            scale * np.random.default_rng(day).random((30, 2), np.float32), columns=["x", "y"]
+        )
+        ids = [*range(28 * day, 28 * day + 29), 28 * day + 9]
+        frame = frame.assign(id=[f"{prefix}{each}" for each in ids] if prefix else ids, card=range(30))
+        frame.loc[5, "x"] = np.nan
+        getattr(frame, f"to_{form}")(feeds[day], index=False)
+
+    for day, feed in enumerate(feeds):
+        write(day)
+        with pytest.warns(match="2 bad rows"):
+            rig.client.ingest(name, feed, vector_column="x,y", keep="card", reject_to=tmp_path / "bad.csv")
+    rig.kestrel("run", name, "--job", name, "--scores", "--on-repeat=first")
+    rig.client.result(name).export(out)
+    late, verify = np.ones((1, 2), np.float32), ["verify", *feeds, out, "--vector-column=x,y"]
+    assert cli.main(verify) == 0 and f"lacks {2 * days} bad rows" in capsys.readouterr().out
+    assert kestrel.score(out, late, points=feeds, vector_column="x,y") == rig.client.result(name).score(late)
+
+    write(0, scale=2)
+    assert cli.main(verify) == WrongResultError.exit_code
+    for day in range(days):
+        write(day, scale=-1)
+    with pytest.raises(InputError, match="not those"):
+        kestrel.score(out, late, points=feeds, vector_column="x,y")
+
+
+@pytest.fixture(scope="module")
+def plain(rig):
+    rig.client.ingest("plain", rig.points(30))
+    return rig.client.run("plain", "plain", 3)
+
+
+def test_a_column_that_a_job_lacks_is_refused(plain):
+    with pytest.raises(InputError, match="no column 'score'"):
+        next(plain.batches(["id", "score"]))
+
+
+@pytest.mark.parametrize(("option", "code"), [("--k=3", 0), ("--k=4", 3), ("--queries=a.npy", 3)])
+def test_a_job_is_not_verified_as_the_answer_to_another_question(rig, plain, option, code):
+    assert rig.kestrel("verify", "plain", "--here", option, check=False).returncode == code
