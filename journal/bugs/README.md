@@ -20,13 +20,16 @@ Earlier bugs share two entries: [those that the first fault tests found](first-f
 - [A kept decimal was rounded, and lossless casts were refused](decimal-rounded-to-float32.md)
 - [A Delta log that had lost its beginning was read from its middle](delta-log-without-a-beginning.md)
 - [A Delta table was read by another table's log](delta-path-as-a-url.md)
+- [`--new-since` compared row numbers between an earlier release's results](earlier-key-unnamed.md)
 - [A feed that had been emptied passed for one without rows](emptied-feed-passed.md)
 - [Frozen cards were listed again](exclusions-passed-over.md)
 - [Named features were taken by position](features-by-position.md)
 - [A feed that Spark was still committing was read in part](feed-still-being-committed.md)
+- [A formula after a semicolon reached a spreadsheet](formula-after-a-semicolon.md)
 - [A group's width depended on its lowest id](group-width-by-lowest-id.md)
 - [Ids in folders' names were replaced, and a linked CSV was read twice](ids-in-folders-and-linked-csv.md)
 - [Arguments were ignored](ignored-arguments.md)
+- [Three inputs that no reader can tell from others](inputs-with-two-meanings.md)
 - [Files that were joined or cut were read in part](joined-and-cut-files.md)
 - [Rows in a small JSON file were passed over](json-of-rows-passed-over.md)
 - [Kept values became addresses, ordinals or shorter bytes](kept-values-changed-by-conversion.md)
@@ -35,6 +38,7 @@ Earlier bugs share two entries: [those that the first fault tests found](first-f
 - [Rows counted twice if two batches had other kinds of id](kinds-of-id-were-mixed.md)
 - [A late or mended feed lost to the next day's replay of it](late-feed-counted-as-newer.md)
 - [A deleted job came back when a stuck disk recovered](late-submission-revived-a-job.md)
+- [`--where card!=C1,C2` and `stolen C7` left nothing out](list-taken-for-one-value.md)
 - [A catalog that was restored on one host of three answered beside the old one](lone-restored-member-answered.md)
 - [The cards of a missed night were never listed](missed-night-was-never-listed.md)
 - [A merchant's name reached a spreadsheet as a formula](name-became-a-formula.md)
@@ -42,8 +46,10 @@ Earlier bugs share two entries: [those that the first fault tests found](first-f
 - [`--new-since` compared with the wrong day, or compared the numbers of rows](new-since-compared-the-wrong-things.md)
 - [`orphans copy` changed negative ids, and could not be ingested](orphans-copy-was-raw.md)
 - [A restore of the user's own etcd let a cancelled job commit](own-etcd-restore-undid-a-cancellation.md)
+- [A `Period` in a file became the id 684](period-read-as-its-ordinal.md)
 - [The permutation of a tensor was ignored](permuted-tensors.md)
 - [The outliers of queries stopped at the number of points](queries-ranking-stopped-short.md)
+- [A job's readers passed over what they were asked](readers-passed-over-arguments.md)
 - [`--reject-to` stored rows without a key](rejects-without-a-key.md)
 - [Rows with names were searched with their ids, and a series lost its index](rows-with-names-as-matrices.md)
 - [A folder without ids counted twice once it had gained a file](rows-without-ids-sent-twice.md)
@@ -52,6 +58,8 @@ Earlier bugs share two entries: [those that the first fault tests found](first-f
 - [Shares of an export overlapped if the result was made again between them](shares-overlapped-after-a-remake.md)
 - [A stale hint chose an Iceberg table's snapshot](stale-iceberg-hint.md)
 - [A table below a name with an underscore was read as plain files](table-below-an-underscore.md)
+- [`--where t=01:00` matched nothing](times-matched-by-their-text.md)
+- [No night listed the rows that a dropped batch had hidden](uncovered-rows-were-not-listed.md)
 - [NumPy rounded wide integers, and bared masked values](values-changed-by-numpy.md)
 - [Values in another form left nothing out](values-that-matched-nothing.md)
 - [A glob was matched beside the working folder](working-folder-as-a-pattern.md)
@@ -200,6 +208,7 @@ Earlier bugs share two entries: [those that the first fault tests found](first-f
 
 ## `verify`
 
+- [`verify` rejected an export after `--reject-to`](verify-after-rejects.md)
 - [`verify` failed once a host was appended](verify-appended-host.md)
 - [`verify` passed neighbours that were no ids, and broke down on other malformed columns](verify-cast-columns.md)
 - [`verify` named whichever fault a worker found first](verify-first-error.md)
@@ -272,6 +281,7 @@ Earlier bugs share two entries: [those that the first fault tests found](first-f
 
 - [A forked child hung on a bucket, and could crash its parent](forked-child-on-a-bucket.md)
 - [A fourth host woke the doubt of an old restore](fourth-host-woke-an-old-doubt.md)
+- [A first day of whole amounts got every later day refused](fractions-after-whole-amounts.md)
 - [A job never heard that a drain was undone](job-missed-an-undone-drain.md)
 - [`verify` and `score` refused a right result for its kept columns](kept-columns-in-verify-and-score.md)
 - [A list that was saved in a result's folder damaged the result](list-saved-among-the-rows.md)
@@ -288,6 +298,7 @@ Earlier bugs share two entries: [those that the first fault tests found](first-f
 - [The nodes of a cut-off host could succeed each other as coordinator](cut-off-host-kept-the-seat.md)
 - [The order of a dictionary passed for a change of values](dictionary-order-conflict.md)
 - [Narrow dictionaries inside a kept column failed the job](narrow-dictionaries.md)
+- [Booleans and some other sound input were refused, and a subtotal was a point](sound-tables-refused.md)
 - [`verify` held every matrix file open](verify-open-matrices.md)
 - [After a restore, a dropped batch stayed short of copies](dropped-batch-short-after-restore.md)
 - [A damaged member kept a third from returning](damaged-member-kept-another-out.md)

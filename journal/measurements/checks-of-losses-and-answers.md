@@ -80,7 +80,7 @@ Most come from reading, and were not staged.
 
 ### Batches, jobs and the night
 
-- A wholly empty local folder (no `_SUCCESS`, e.g. an unmounted mount point) still counts as a feed without rows.
+- A wholly empty local folder (no `_SUCCESS`, e.g. an unmounted mount point) still counts as a feed without rows, as 91b70f1's tests require. The next night lists what arrives in it.
 - An orphan without feature names is adopted by position even if the dataset was begun again with names while all its holders were down.
 - A result cannot be made again once its oldest batch has expired, although kept columns hold that batch on the disks.
 - A remake's pin, and that of a job whose `--since`/`--until` leave a batch out, names every folder (about 35 bytes each).
@@ -92,7 +92,6 @@ Most come from reading, and were not staged.
 - A repeated ingest, or an `expire`, that races another `expire` may exit with 5.
 - `have_vanished` counts a holder whose disk gives errors but which answers pings, until its probe notices (P79).
 - Each change of priority counts as a lost coordinator, and 16 with no task done would fail the job.
-- A mended feed that is ingested by hand, or a host's late slice, gets no `.unlisted` mark, so no night lists its cards.
 - `--new-since` with a whole day's slices named one by one compares only yesterday's slices of the same names.
 - One batch with a mistyped future date disables `expire`'s guard. `--jobs-before` alone has none.
 - `with_common_key` changes the input of a 91b70f1 result whose dataset has a batch that only keeps the key, so its remake may fail.
@@ -104,18 +103,11 @@ Most come from reading, and were not staged.
 
 ### Input and questions
 
-- Boolean features are refused in files. A `Period` as the ids or a feature of a Parquet file is read as its ordinal.
-- A CSV's `Subtotal` row in the middle, or an id `NA`, is a point with that key. pandas' default header `,0,1` is refused as no names.
+- A CSV's id `NA` is a point with that key. pandas' default header `,0,1` is refused as no names.
 - Two stray quotes on neighbouring lines still make one row if the hidden row is also cut short, or has text for a feature. That is valid CSV, which cannot be told from an address. No test.
-- Seen once by the check of the readers, and taken by 91b70f1: a last id `total`, a vector `[1,2, 3]`, and `keep={}` or a series of names beside a table are refused; kept quoted decimal commas become text; 1,200 Arrow files, or a CSV of 1,536 columns, take about twice as long; 1,200 CSV files took 387 MB for 303 under `--memory 256MB`.
-- A JSON like scikit-learn's classification_report ({"0": {"precision": 0.9, "recall": 0.8}}) refuses its folder. 91b70f1 took it.
+- Seen once by the check of the readers, and taken by 91b70f1: kept quoted decimal commas become text; 1,200 Arrow files, or a CSV of 1,536 columns, take about twice as long; 1,200 CSV files took 387 MB for 303 under `--memory 256MB`.
 - 300,000 rows that all have padded quotes, Spark's quotes or line breaks take 2.6 to 2.8 times as long as on 91b70f1.
 - Spark's doubled backslash stays doubled in a kept value, and its \" in a cell of several lines is refused (both releases).
-- Kept 1.0E7 (Java's spelling), NaN or NA makes a column text (both). A dataset of numbers would presumably refuse that day.
-- A first day of whole amounts makes later fractions refused (both).
-- `verify` rejects an export after `--reject-to`, and `score --points` refuses the input of a job that left out repeats.
-- `JobResult.batches(columns=...)` drops unknown names, and `verify JOB` ignores `--k` and `--queries`.
-- `--where t=01:00` on times and `--where card!=C1,C2` match nothing. Durations cannot be ordered. A binary partition of Delta is kept as escaped text.
-- `outliers()` of queries raised another library's error with negative ids, or if k was at least the number of points.
-- A spreadsheet that splits a CSV of commas at semicolons would run the second half of `x;=1+1`.
+- Kept 1.0E7 (Java's spelling), NaN or NA makes a column text (both). A dataset of numbers takes them as numbers.
+- A binary partition of Delta is kept as escaped text.
 - A bot with at most k copies of each vector had a width of 0.00014 for 0.002.

@@ -82,6 +82,5 @@ Many new tests were not run against the code before their fix.
 - `_tell_files` tries once, `has_given_way` is never reset, and any absent node holds back all work that is to be done again.
 - Some failures of a job skip the check for a damaged member of etcd. The remedies for etcd's alarms name `kestrel etcd ctl`, which refuses your own etcd.
 - After `--afresh --detach` has failed, a plain `run` exits with 0 and says nothing of it. A failed `ID@again` that is no longer needed stays, with its pin and its alert.
-- The nightly script refuses a day that has only slices.
 - Where four regions have no room for a lost host, the planner falls to one. The full load was not planned again with the new forecast, nor were 1,000 regions on `ledger`.
 - `bench/ingest_crowd.py` sets etcd's election timeout through a variable that is no longer passed on.
