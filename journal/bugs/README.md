@@ -279,9 +279,11 @@ Earlier bugs share two entries: [those that the first fault tests found](first-f
 
 ## Hangs, outages, crashes and false refusals
 
+- [A bad old feed set the types of a new dataset](bad-old-feed-set-the-types.md)
 - [A forked child hung on a bucket, and could crash its parent](forked-child-on-a-bucket.md)
 - [A fourth host woke the doubt of an old restore](fourth-host-woke-an-old-doubt.md)
 - [A first day of whole amounts got every later day refused](fractions-after-whole-amounts.md)
+- [A frozen card of a wider type stopped the rerun of a night](frozen-card-too-wide.md)
 - [A job never heard that a drain was undone](job-missed-an-undone-drain.md)
 - [`verify` and `score` refused a right result for its kept columns](kept-columns-in-verify-and-score.md)
 - [A list that was saved in a result's folder damaged the result](list-saved-among-the-rows.md)

@@ -190,6 +190,17 @@ def test_rows_that_a_mended_batch_uncovers_are_listed_though_it_hides_as_many(st
     assert night(rig) == 0 and cards("late.csv") == set(range(45))
 
 
+def test_a_bad_old_feed_does_not_set_the_types_of_a_new_dataset(start_rig):
+    rig = start_rig(2)
+    for folder in ("reports", "backups", f"feeds/{days_ago(1)}", f"feeds/{days_ago(0)}"):
+        (rig.folder / folder).mkdir(parents=True)
+    bad = rig.points(5, 100).append_column("card_id", [["text"] * 5])
+    pq.write_table(bad, rig.folder / f"feeds/{days_ago(1)}/part.parquet")
+    parquet(rig, 50).rename(rig.folder / f"feeds/{days_ago(0)}/part.parquet")
+    assert night(rig) == InputError.exit_code
+    assert len((rig.folder / f"reports/{days_ago(0)}.csv").read_text().splitlines()) == 1 + 50
+
+
 def test_tomorrows_night_counts_as_the_latest(rig, capfd):
     (reports := rig.folder / "reports").mkdir(exist_ok=True)
     (reports / ".latest").write_text(f"{days_ago(-1)}\n")

@@ -191,3 +191,10 @@ def test_an_earlier_releases_cards_are_not_taken_for_its_keys(tmp_path, first_id
     earlier, later = (FolderResult(tmp_path / night) for night in "12")
     del earlier.report["key"], later.report["key"]
     assert later.outliers(20, new_since=earlier)["id"] == later.outliers(40)["id"][20:]
+
+
+def test_a_card_that_came_with_a_wider_type_is_in_no_earlier_result():
+    found = with_kept(3, card=np.arange(3, dtype=np.int32))
+    for cards in ([1, 2**32], ["1", str(2**32)], pa.array([1, 2**32])):
+        assert found.outliers(where={"card": cards})["card"].to_pylist() == [1]
+    assert len(found.outliers(where=f"card!={2**32}")) == 3

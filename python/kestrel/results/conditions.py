@@ -241,6 +241,11 @@ def _value_set(column: pa.ChunkedArray, values: list[Any]) -> pa.Array:
         for each in _spellings(values)
         if not isinstance(each, Title) or _fits(column[:0], "=", str(each))
     ]
+    if pa.types.is_integer(column.type) and column.type.bit_width < 64:
+        limits = np.iinfo(str(column.type))
+        values = [
+            value for value in values if not _needs_wider_type(value, range(limits.min, limits.max + 1))
+        ]
     if column.type == pa.bool8():
         column = plain
     if plain.type not in (pa.string(), pa.binary()):
@@ -251,6 +256,12 @@ def _value_set(column: pa.ChunkedArray, values: list[Any]) -> pa.Array:
         raw = [with_stray_bytes(value) for value in values if isinstance(value, str)]
         wanted = pa.chunked_array([*wanted.chunks, pa.array(raw, pa.binary()).view(pa.string())])
     return comparable(wanted).combine_chunks()
+
+
+def _needs_wider_type(value: Any, held: range) -> bool:
+    """Whether it is an integer that no row has, though a later result may, once the column has grown."""
+    text = str(value.as_py() if isinstance(value, pa.Scalar) else value)
+    return bool(re.fullmatch(r"-?[0-9]{1,19}", text)) and int(text) not in held
 
 
 def _scalar(value: Any, kind: pa.DataType) -> pa.Scalar:

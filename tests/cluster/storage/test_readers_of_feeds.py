@@ -59,3 +59,15 @@ def test_a_column_that_a_job_lacks_is_refused(plain):
 @pytest.mark.parametrize(("option", "code"), [("--k=3", 0), ("--k=4", 3), ("--queries=a.npy", 3)])
 def test_a_job_is_not_verified_as_the_answer_to_another_question(rig, plain, option, code):
     assert rig.kestrel("verify", "plain", "--here", option, check=False).returncode == code
+
+
+def test_an_earlier_releases_jobs_are_compared_by_their_keys(rig):
+    """The feed is mended in between, which gives all its rows other numbers."""
+    frame = pd.DataFrame({"txn": list("abcdefgh"), "x": np.arange(8.0) ** 2})
+    results = []
+    for job, rows in ("before", frame[1:]), ("after", frame):
+        rig.client.ingest("keyed", rows, id_column="txn", batch="day")
+        results.append(rig.client.run("keyed", job, 1, scores=True))
+        del results[-1].report["key"]
+        rig.client.drop("keyed", "day")
+    assert results[1].outliers(new_since=results[0])["txn"].to_pylist() == ["a"]
