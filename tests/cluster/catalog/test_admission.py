@@ -84,14 +84,32 @@ def test_a_small_file_may_have_an_earlier_ones_vectors_if_its_kept_values_differ
         rig.client.ingest("standing", [part(50, 3, 3), part(1, 0, 2)], keep="time")
 
 
-@pytest.mark.xfail(
-    strict=True, reason="no digest shows rows without ids that lie in the middle of a new file"
-)
-def test_rows_without_ids_are_not_added_again_amid_new_ones(rig):
+@pytest.mark.parametrize("is_of_91b70f1", [False, True])
+def test_rows_without_ids_are_not_added_again_amid_new_ones(rig, is_of_91b70f1):
     tables = [rig.points(100, number).drop_columns("id") for number in range(3)]
-    rig.client.ingest("amid", tables[1])
-    with pytest.raises(ConflictError):
-        rig.client.ingest("amid", pa.concat_tables(tables))
+    rig.client.ingest(dataset := f"amid-{is_of_91b70f1}", tables[1])
+    if is_of_91b70f1:
+        (record,) = rig.etcd.list(keys.batch(dataset))
+        rig.etcd.put(record.key, record.value | {"parts": [], "first_row": "", "last_row": ""})
+    with pytest.raises(ConflictError, match="in part"):
+        rig.client.ingest(dataset, pa.concat_tables(tables))
+    assert rig.client.ingest(dataset, pa.concat_tables(tables[::2])).points == 200
+
+
+@pytest.mark.parametrize("count", [50, 2000])
+def test_nor_in_a_grown_feed_whose_first_row_was_corrected(rig, count):
+    rows = rig.points(count + 20).drop_columns("id")
+    rig.client.ingest(f"corrected-{count}", rows[:count].append_column("time", [range(count)]), keep="time")
+    with pytest.raises(ConflictError, match="in part"):
+        rig.client.ingest(
+            f"corrected-{count}", rows.append_column("time", [[7, *range(1, len(rows))]]), keep="time"
+        )
+
+
+def test_the_vectors_of_a_tiny_batch_may_recur_amid_other_rows(rig):
+    rows = rig.points(100).drop_columns("id")
+    rig.client.ingest("tiny", rows[40:42])
+    assert rig.client.ingest("tiny", rows).points == 100
 
 
 def test_of_two_slices_whose_types_no_one_type_holds_the_later_is_refused(rig, tmp_path):

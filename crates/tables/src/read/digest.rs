@@ -5,8 +5,16 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_128_with_seed};
 
 /// A digest of ids and vectors that ignores their order. That of a whole is the wrapping sum of its parts'.
 pub fn digest_of(points: &Points) -> u128 {
-    let hash = |row| xxh3_128_with_seed(bytemuck::cast_slice(points.vector(row)), points.ids[row]);
-    (0..points.len()).map(hash).fold(0, u128::wrapping_add)
+    (0..points.len()).map(|row| hash_row(points.vector(row), points.ids[row])).fold(0, u128::wrapping_add)
+}
+
+/// The low half of what each row would add to the digest, if its id were 0.
+pub fn hash_vectors(points: &Points) -> Vec<u64> {
+    (0..points.len()).map(|row| hash_row(points.vector(row), 0) as u64).collect()
+}
+
+fn hash_row(vector: &[f32], id: u64) -> u128 {
+    xxh3_128_with_seed(bytemuck::cast_slice(vector), id)
 }
 
 /// A hash of each key. As in Arrow, a key is the part of `bytes` between two consecutive `offsets`.

@@ -3,6 +3,9 @@
 import contextlib
 import hashlib
 import itertools
+import os
+import tempfile
+from collections.abc import Iterator
 from functools import cached_property, lru_cache
 from pathlib import Path
 from typing import TYPE_CHECKING
@@ -19,9 +22,12 @@ if TYPE_CHECKING:
 
 #: A batch's record has the marks of so many of its files, the largest. Every ingest reads all records.
 _PARTS_MAX = 16
-#: An earlier release recorded no first row, so each size among its batches costs a read. So many are tried.
-_BLIND_SIZES_MAX = 256
-#: Nor did it record the files, so this many sets of the input's files are tried.
+#: A smaller batch is sought only at the ends of an input. Its vectors may recur among many by chance.
+_AMID_ROWS_MIN = 10
+#: A batch of equal vectors may match at many places. The kept values are compared at so many.
+_PLACES_MAX = 16
+_ROWS_AT_ONCE = 1 << 20
+#: An earlier release did not record the files, so this many sets of the input's files are tried.
 _SUBSETS_MAX = 1 << 17
 #: More vectors than this are taken not to recur, all together, unless they are the same rows.
 _FEW_ROWS = 1000
@@ -53,7 +59,6 @@ class Rows:
         self._source, self._points, self._kept = source, source.points, kept
         self._lacks_ids = source.is_numbered and not kept.key
         self._row_hashes = lru_cache(2)(_row_hashes)
-        self._blind_sizes: set[int] = set()
         self._under_key: dict[str, str] = {}
         self._of_range: dict[tuple[int, int], int] = {}
 
@@ -96,19 +101,53 @@ class Rows:
         return None
 
     def _has_grown_from(self, batch: Batch) -> bool:
-        """Whether the input is the batch with rows added at either end, or an earlier release's with files added."""
-        if batch.points >= (rows := self._points.rows):
+        """Whether the input is the batch with rows added before or after it, or an earlier release's with files added."""
+
+        def is_at(start: int) -> bool:
+            if batch.points > _FEW_ROWS or not batch.first_row:
+                return True
+            stop = start + batch.points
+            return (
+                self._mark(start, stop) in batch.row_marks
+                or self._mark(start, start + 1) == batch.first_row
+                or self._mark(stop - 1, stop) == batch.last_row
+            )
+
+        if batch.points >= self._points.rows:
             return False
-        head, tail = (0, batch.points), (rows - batch.points, rows)
-        if batch.first_row:
-            ends = (head, batch.first_row == self.first_row), (tail, batch.last_row == self.last_row)
-            return any(may_match and self._mark(*end) in batch.row_marks for end, may_match in ends)
-        if len(self._blind_sizes) < _BLIND_SIZES_MAX:
-            self._blind_sizes.add(batch.points)
-        return int(batch.keyed_digest, 16) in self._of_fewer_files or (
-            batch.points in self._blind_sizes
-            and any(self._digest_of([end]) == batch.keyed_digest for end in (head, tail))
+        return any(map(is_at, itertools.islice(self._places_of(batch), _PLACES_MAX))) or (
+            not batch.first_row and int(batch.keyed_digest, 16) in self._of_fewer_files
         )
+
+    def _places_of(self, batch: Batch) -> Iterator[int]:
+        """The first row of each run that has the batch's vectors, in any order."""
+        import numpy as np
+
+        sums, wanted = self._running_sums, np.uint64(int(batch.keyed_digest, 16) % 2**64)
+        step = 1 if batch.points >= _AMID_ROWS_MIN else self._points.rows - batch.points
+        before, after = sums[: -batch.points : step], sums[batch.points :: step]
+        for at in range(0, len(before), _ROWS_AT_ONCE):
+            some = slice(at, at + _ROWS_AT_ONCE)
+            yield from ((at + int(n)) * step for n in np.flatnonzero(after[some] - before[some] == wanted))
+
+    @cached_property
+    def _running_sums(self) -> "np.ndarray":
+        """The low half of the digest of the first n vectors, for every n. Two of them differ by that of the rows between."""
+        import numpy as np
+
+        rows, step = self._points.rows, self._points.shard_rows // _THREADS
+        if rows <= _ROWS_AT_ONCE:
+            sums = np.zeros(rows + 1, np.uint64)
+        else:
+            with tempfile.TemporaryFile() as file:
+                # A full disk must show here, since a write through the map would end the process.
+                os.posix_fallocate(file.fileno(), 0, 8 * (rows + 1))
+                sums = np.memmap(file, np.uint64, "r+")
+        starts = range(0, rows, step)
+        runs = in_parallel(lambda at: self._points.hash_vectors(at, min(at + step, rows)), starts, _THREADS)
+        for at, hashes in zip(starts, runs, strict=True):
+            sums[at + 1 : at + 1 + step] = np.frombuffer(hashes, np.uint64).cumsum() + sums[at]
+        return sums
 
     @cached_property
     def _of_fewer_files(self) -> set[int]:
