@@ -102,6 +102,22 @@ def test_rows_that_share_only_their_numbers_are_no_repeats(rig, tmp_path):
         rig.client.run("arrays", "arrays", on_repeat="first")
 
 
+def test_nor_are_those_of_matrices_that_an_earlier_release_numbered(rig):
+    def run(dataset: str, second: np.ndarray, first_id: int = 0) -> int:
+        rig.client.ingest(dataset, vectors[:100])
+        rig.client.ingest(dataset, second, ids=np.arange(first_id, first_id + len(second), dtype=np.uint64))
+        for record in rig.etcd.list(f"batches/{dataset}/"):
+            newer = ("ordinal", "has_own_ids", "has_default_ids")
+            rig.etcd.put(record.key, {name: each for name, each in record.value.items() if name not in newer})
+        return len(rig.client.run(dataset, dataset, on_repeat="first"))
+
+    vectors = np.random.default_rng(0).standard_normal((250, 4), np.float32)
+    with pytest.raises(errors.JobFailedError, match="only the numbers of its rows"):
+        run("early-other", vectors[100:])
+    assert run("early-corrected", vectors[[200, *range(1, 150)]]) == 150
+    assert run("early-own-ids", vectors[100:], first_id=50) == 200
+
+
 @pytest.mark.parametrize("kind", NAMES)
 def test_a_search_with_room_for_few_repeats_finds_them_all(rig, kind):
     random, seen, expected = np.random.default_rng(1), set(), {}
