@@ -380,6 +380,7 @@ class Execution:
         writes = given_up + commit_writes(
             owner, result, files, report, request_bytes_max(self._context.config)
         )
+        writes = replacement.keeping_the_pin(owner, job, writes)
         labels.store_label(self._detector.store, self._etcd, job.folder, writes)
         _native.failpoint("commit.before")
         try:

@@ -82,3 +82,9 @@ def succession(job: Job, again: Job, digest: str) -> tuple[Job, list[Clause]]:
         raise JobFailedError(f"its rows have the digest {digest}, but job {job.id} committed {committed}")
     successor = replace(successor, revision=job.revision, settled_by=again.pinned)
     return successor, catalog.discard_folder(job.folder) + _forget(again)
+
+
+def keeping_the_pin(job: Job, run: Job, commit: list[Clause]) -> list[Clause]:
+    """The writes of a commit. A remake has the batches of the result, which goes on holding whichever it held."""
+    is_remake, pin = run.replaces and not run.is_afresh, Delete(keys.pin(job.dataset, job.id))
+    return [write for write in commit if not (is_remake and write == pin)]
