@@ -85,7 +85,7 @@ def register(commands) -> None:
         "write-off",
         _write_off_control_hosts,
         "go on without some of the first five hosts, which are gone for good",
-        "Your word that they will never start again with their disks, and that no other catalog runs on them. "
+        "Your word that no other catalog runs on them, and that none will. A host that returns joins as usual. "
         "If they are only cut off, two catalogs may then both acknowledge.",
     )
     parser.add_argument("hosts", nargs="+", metavar="HOST")
@@ -222,6 +222,8 @@ def _orphans(arguments: argparse.Namespace) -> None:
         print(f"Wrote {units.format_count(count, 'file')} to {names[1]}.")
         if not orphan.owner:
             print("It has no label, so nothing says whether that is all of it.")
+        elif options := orphans.ingest_options(etcd, orphan):
+            print(f"To ingest it as it was, give `{options}`.")
         return
     if action == "write-off":
         _write_off(config, etcd, names)

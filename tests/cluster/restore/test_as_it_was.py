@@ -1,5 +1,6 @@
 """After a restore, `adopt --all` brings back what was there, in its order, and nothing that had been removed."""
 
+import shlex
 from types import SimpleNamespace
 
 import numpy as np
@@ -58,6 +59,7 @@ def story(start_module_rig):
         ingest("days", rig.points(20, 10 * number), batch=day)
     ingest("wider", with_amounts(20, np.int64), keep="amount")
     ingest("named", features(0, "abc"))
+    angles = ingest("angles", features(0, "bca"), metric="cosine").folder
     for dataset in ("reversed", "grown", "alike"):
         ingest(dataset, without_ids(rig))
     copied = ingest("signs", signed(rig), keep="card").folder
@@ -85,7 +87,9 @@ def story(start_module_rig):
     ingest("grown", pa.concat_tables([without_ids(rig), rig.points(5, 5).drop_columns("id")]))
     ingest("signs", rig.points(20, 2**63).append_column("card", [np.arange(20, dtype=np.int32)]), keep="card")
     rig.kestrel("orphans", "copy", copied, rig.folder / "copy")
-    return SimpleNamespace(rig=rig, client=client, said=rig.kestrel("orphans", "adopt", "--all", check=False))
+    advice = rig.kestrel("orphans", "copy", angles, rig.folder / "angles").stdout
+    said = rig.kestrel("orphans", "adopt", "--all", check=False)
+    return SimpleNamespace(rig=rig, client=client, advice=advice, said=said)
 
 
 def test_batches_keep_the_order_of_their_ingests(story):
@@ -126,6 +130,15 @@ def test_the_copy_of_a_batch_is_what_was_sent(story):
     assert story.client.ingest("saved", copy, keep="card").id_type == "int32"
 
 
+def test_the_copy_of_a_batch_has_its_features_by_name_and_tells_its_metric(story):
+    copy, sent = story.rig.folder / "angles", features(0, "abc")
+    found = pq.read_table(copy).sort_by("id")
+    assert np.allclose(np.divide(found["a"], found["b"]), np.divide(sent["a"], sent["b"]))
+    story.rig.kestrel("ingest", "saved-angles", copy, *shlex.split(story.advice.split("`")[1]))
+    (batch,) = story.client.batches("saved-angles")
+    assert (batch.features, batch.metric) == (("b", "c", "a"), "cosine")
+
+
 def steps_for_early_orphans(rig, dataset: str, seconds: dict[str, int]) -> list[tuple[str, bool]]:
     """Reports orphans as 91b70f1 labelled them. Returns their names in order, and whether each is left."""
     for name, second in seconds.items():
@@ -143,15 +156,3 @@ def steps_for_early_orphans(rig, dataset: str, seconds: dict[str, int]) -> list[
 def test_the_orphans_of_an_earlier_release_go_by_their_times_unless_those_tie(story):
     steps = steps_for_early_orphans(story.rig, "early", {"c": 1, "a": 2, "b": 3, "d": 3})
     assert steps == [("c", False), ("a", False), ("b", True), ("d", True)]
-
-
-@pytest.mark.xfail(strict=True, reason="the labels of 91b70f1 have nothing but their clients' clocks")
-def test_the_orphans_of_an_earlier_release_keep_their_order_though_a_clock_was_slow(story):
-    assert steps_for_early_orphans(story.rig, "skewed", {"a": 30, "b": 1}) != [("b", False), ("a", False)]
-
-
-@pytest.mark.xfail(strict=True, reason="only a holder that sees a deletion remembers it")
-def test_a_result_is_not_adopted_unasked_if_no_holder_remembers_its_deletion(story):
-    story.rig.etcd.delete(keys.removed("job-"), prefix=True)
-    story.rig.kestrel("orphans", "adopt", "--all", check=False)
-    assert "deleted" not in [job["id"] for job in story.client.jobs()]

@@ -9,6 +9,7 @@ from kestrel.cluster import membership
 from kestrel.cluster.catalog import datasets, keys, pins
 from kestrel.cluster.etcd import Delete, Put
 from kestrel.cluster.restore import orphans
+from kestrel.cluster.restore.labels import batch_in, of_orphaned_batches
 from kestrel.cluster.storage.drop import drop
 from kestrel.core.parallel import in_parallel
 from kestrel.errors import UnavailableError
@@ -55,9 +56,13 @@ class Story:
 
     def forget_drops(self, *names: str):
         """Makes it as if the `old` batches of these datasets had never been dropped, so that each can stand for its copy."""
+        etcd = self.rig.etcd
         self.rig.until(lambda: not self.rig.etcd.list(keys.UNHEARD))
         for dataset in names:
             self.rig.etcd.delete(keys.removed(self.folders[f"{dataset} old"]))
+            # A copy that was ingested later would show the drop too.
+            (label,), record = of_orphaned_batches(etcd, dataset), etcd.get(keys.batch(dataset, "b"))
+            etcd.put(record.key, record.value | {"ordinal": batch_in(label)[1].ordinal})
 
     def lose(self, alias: str):
         """Deletes every copy of a folder's files."""

@@ -1,7 +1,10 @@
 """After a restore, a live batch with an orphan's name and points does not always stand for it."""
 
+import pytest
 from kestrel import errors
+from kestrel.cluster.catalog import keys, pins
 
+from tests.cluster.restore.test_across_a_restore import restore
 from tests.cluster.restore.test_replaced_catalog import wait_for_nodes_on
 
 
@@ -29,3 +32,55 @@ def test_an_orphan_stays_for_its_result_and_outlasts_its_revived_predecessor(sta
     assert [batch.folder for batch in rig.client.batches("loans")] == [successor]
     rig.wait_for_a_collection("node0")
     rig.kestrel("verify", "night", "--here")
+
+
+@pytest.fixture(scope="module")
+def restored(start_module_rig):
+    """Returns the rig and each dataset's orphan. No node remembers a drop."""
+    rig, revived = start_module_rig(2), ("forgotten", "early")
+    rows = rig.points(100).append_column("card", [range(100)])
+    for dataset in revived:
+        rig.client.ingest(dataset, rows, batch="b", keep="card")
+        rig.client.run(dataset, dataset, 3)  # Its kept columns hold the batch on the disks.
+    rig.kestrel("backup", rig.folder / "backup")
+    for dataset in revived:
+        rig.client.drop(dataset, "b")
+    orphans = {name: rig.client.ingest(name, rows, batch="b", keep="card").folder for name in revived}
+    orphans["cards"] = rig.client.ingest("cards", rig.points(100), batch="b").folder
+    orphans["night"] = rig.client.run("cards", "night", 3).record.folder
+    rig.until((rig.config.nodes["node0"].dir / "labels" / f"{orphans['night']}.sealed").exists)
+    restore(rig)
+    rig.until(lambda: not rig.etcd.list(keys.UNHEARD))
+    rig.etcd.delete(keys.REMOVED, prefix=True)
+    return rig, orphans
+
+
+@pytest.mark.parametrize("dataset", ["forgotten", "early"])
+def test_a_batch_whose_drop_no_node_remembers_does_not_stand_for_its_successor(restored, dataset):
+    rig, orphans = restored
+    if dataset == "early":  # 91b70f1 gave its batches no ordinal.
+        label, record = rig.etcd.get(keys.label(orphans[dataset])), rig.etcd.get(keys.batch(dataset, "b"))
+        del label.value["records"][record.key]["ordinal"], record.value["ordinal"]
+        rig.etcd.put(label.key, label.value), rig.etcd.put(record.key, record.value)
+    for action in ("adopt", "discard"):
+        reply = rig.kestrel("orphans", action, orphans[dataset], check=False)
+        assert reply.returncode == errors.ConflictError.exit_code, reply.stdout
+    rig.client.drop(dataset, "b")
+    rig.kestrel("orphans", "adopt", orphans[dataset])
+    assert [batch.folder for batch in rig.client.batches(dataset)] == [orphans[dataset]]
+
+
+def test_an_adopted_result_holds_its_batch_through_a_remake(restored):
+    rig, orphans = restored
+    rig.client.ingest("cards", rig.points(100), batch="b")
+    rig.kestrel("orphans", "adopt", orphans["cards"], orphans["night"])
+    no_repair = rig.arm("repair.before_copy", "always error")
+    for path, nodes in rig.listed(orphans["night"]).items():
+        for node in nodes:
+            rig.path(node, path).unlink()
+    assert rig.client.run("cards", "night", 3).record.folder != orphans["night"]
+    no_repair.unlink()
+    pins.purge_dropped(rig.etcd)
+    rig.kestrel("verify", "night", "--here")
+    rig.client.delete("night")
+    rig.until(lambda: orphans["cards"] not in rig.folders_on_disks())

@@ -1,5 +1,6 @@
 """Turns the copy of an orphan's files, as the stores hold them, into files as their user sent or would read them."""
 
+import shlex
 from collections.abc import Iterator
 from pathlib import Path
 
@@ -8,19 +9,21 @@ import pyarrow.compute as pc
 import pyarrow.parquet as pq
 
 from kestrel.cluster.catalog.manifest import Batch
+from kestrel.io.columns import fold
 from kestrel.io.kept import KEY_NAME, joinable
 from kestrel.io.kept_files import first_row_number
+from kestrel.results.own_points import matrix_of
 
 
 def as_ingested(folder: Path, batch: Batch) -> None:
-    """Puts a whole batch's kept columns beside its vectors, and leaves out the numbers that Kestrel gave its rows.
+    """Puts a whole batch's kept columns and named features beside its vectors, and leaves out the numbers that Kestrel gave its rows.
 
     Shards and kept files both hold consecutive runs of the input, but a shard has its own rows in another order.
     """
     kept_files = sorted(folder.glob("kept-*.parquet"))
     pieces = (joinable(pq.ParquetFile(path).read()) for path in kept_files)
     waiting: list[pa.Table] = []
-    is_numbered = None
+    is_numbered, kept_names = None, {*map(fold, batch.kept)}
     for path in sorted(set(folder.glob("*.parquet")) - set(kept_files)):
         rows = pq.ParquetFile(path).read().sort_by("id")
         if is_numbered is None:
@@ -30,12 +33,32 @@ def as_ingested(folder: Path, batch: Batch) -> None:
             assert kept["id"].equals(rows["id"]), f"the kept columns of {batch.folder} are in another order"
             for name in kept.column_names[1:]:
                 rows = rows.append_column(name, kept[name])
+        for name, values in zip(_named_features(batch), matrix_of(rows).T, strict=False):
+            if fold(name) not in kept_names:
+                rows = rows.append_column(name, pa.array(values))
         if is_numbered:
             rows = rows.drop_columns("id")
             rows = rows.rename_columns({KEY_NAME: "id"}) if batch.key == KEY_NAME else rows
         pq.write_table(rows if is_numbered else _with_ids_in(rows, batch.id_type), path)
     for path in kept_files:
         path.unlink()
+
+
+def ingest_options(batch: Batch) -> str:
+    """Those that make the same batch of what `as_ingested` wrote."""
+    options = {
+        "id-column": batch.key if batch.key != KEY_NAME else "",
+        "vector-column": ",".join(_named_features(batch)),
+        "keep": ",".join(name for name in batch.kept_order or batch.kept if name != batch.key),
+        "metric": batch.metric if batch.metric != "euclidean" else "",
+    }
+    return shlex.join(f"--{name}={value}" for name, value in options.items() if value)
+
+
+def _named_features(batch: Batch) -> tuple[str, ...]:
+    """None if another column has one of the names. Under cosine, a kept feature is not the scaled one."""
+    taken = {"id", "vector", *map(fold, batch.kept if batch.metric == "cosine" else ())}
+    return batch.features if taken.isdisjoint(map(fold, batch.features)) else ()
 
 
 def give_ids_their_type(folder: Path, id_type: str) -> None:

@@ -33,6 +33,11 @@ from kestrel.core.parallel import in_parallel
 from kestrel.core.result_format import id_type_of
 from kestrel.errors import ConflictError, DataLostError, NotFoundError, UnavailableError
 
+_START_OR_RETIRE = (
+    "start every host, and adopt again; for one that is gone for good, `kestrel orphans write-off HOST`, "
+    "or `kestrel drain` it if it has been up since the restore"
+)
+
 
 @dataclass(frozen=True)
 class Orphan:
@@ -96,9 +101,7 @@ def adopt(
     if missing := sum(not file.nodes for file in files):
         found = f"{missing} of the {len(files)} files of {orphan.owner} are on no node that is up and has reported"
         if down := _down(config, etcd, membership.members(etcd)):
-            raise UnavailableError(
-                f"{found}, and may be on {down}, now down: start every host, and adopt again"
-            )
+            raise UnavailableError(f"{found}, and may be on {down}, now down: {_START_OR_RETIRE}")
         raise DataLostError(
             f"{found}: save the rest with `kestrel orphans copy {folder} OUT`, "
             f"and then `kestrel orphans discard {folder} --last-copy`"
@@ -117,7 +120,7 @@ def _adopt_batch(
 ) -> str:
     folder = batch.folder
     twin = None if as_dropped else _whole_twin(config, etcd, dataset, batch, manifest)
-    if twin and _is_revived(etcd, twin, folder):
+    if twin and _is_revived(etcd, twin, batch):
         twins.note_unfit(etcd, dataset, [twin])
         _require_readers_in_sight(config, etcd, batch)
         raise ConflictError(
@@ -254,7 +257,7 @@ def loss(config: Config, etcd: Etcd, orphan: Orphan) -> str | None:
     if readers := _readers(etcd, orphan.folder):
         return f"{'the kept columns' if batch.kept else 'a batch'} of {readers}"
     twin = _whole_twin(config, etcd, dataset, batch, Manifest.decode(label.value["manifest"]))
-    if not twin or _is_revived(etcd, twin, orphan.folder):
+    if not twin or _is_revived(etcd, twin, batch):
         return orphan.owner
     return _unseen_readers(config, etcd, batch)
 
@@ -332,6 +335,15 @@ def copy(config: Config, etcd: Etcd, orphan: Orphan, out: Path) -> int:
     return len(os.listdir(out))
 
 
+def ingest_options(etcd: Etcd, orphan: Orphan) -> str:
+    """The options of `ingest` that make the same batch of an orphan's copy. Empty if there are none, or it is no batch."""
+    if not (label := etcd.get(keys.label(orphan.folder))) or job_in(label.value):
+        return ""
+    from kestrel.cluster.restore import copied_files  # It loads Arrow.
+
+    return copied_files.ingest_options(batch_in(label.value)[1])
+
+
 @contextlib.contextmanager
 def _appearing_whole(out: Path) -> Iterator[Path]:
     """Yields a hidden folder, which becomes `out` if the block succeeds."""
@@ -386,9 +398,7 @@ def _unseen_readers(config: Config, etcd: Etcd, batch: Batch) -> str | None:
 
 def _require_readers_in_sight(config: Config, etcd: Etcd, batch: Batch) -> None:
     if unseen := _unseen_readers(config, etcd, batch):
-        raise UnavailableError(
-            f"{batch.folder} is the last copy of {unseen}: start every host, and adopt again"
-        )
+        raise UnavailableError(f"{batch.folder} is the last copy of {unseen}: {_START_OR_RETIRE}")
 
 
 def _down(config: Config, etcd: Etcd, members: Iterable[str], holders: Iterable[str] = ()) -> str:
@@ -410,9 +420,15 @@ def _whole_twin(config: Config, etcd: Etcd, dataset: str, batch: Batch, manifest
     return None
 
 
-def _is_revived(etcd: Etcd, twin: Batch, orphan: str) -> bool:
-    """Such a twin cannot stand for its successor: it is about to be dropped again, and a newer backup has its tombstone."""
-    return was_removed(etcd, twin.folder) and not was_removed(etcd, orphan)
+def _is_revived(etcd: Etcd, twin: Batch, orphan: Batch) -> bool:
+    """Such a twin cannot stand for its successor: it is about to be dropped again, and a newer backup has its tombstone.
+
+    No node need remember the drop. The orphan could not have been acknowledged while the twin had its name.
+    """
+    if was_removed(etcd, orphan.folder):
+        return False
+    was_acknowledged = bool(once_sealed(etcd.list(keys.orphan(orphan.folder))))
+    return was_removed(etcd, twin.folder) or (was_acknowledged and twins.is_earlier(etcd, twin, orphan))
 
 
 def _is_gone(config: Config, etcd: Etcd, folder: str, remedy: str) -> bool:

@@ -37,7 +37,17 @@ def is_copy(etcd: Etcd, live: Batch, batch: Batch, manifest: Manifest) -> bool:
 
 def note_whole(etcd: Etcd, folder: str, twin: Batch) -> None:
     """Lets a twin that has just been read through stand for the orphan `folder`."""
-    etcd.put(keys.twin(folder), twin.folder)
+    # A request that went unanswered may land at any time, and must not undo a later `note_unfit`.
+    noted_at = note.modified if (note := etcd.get(key := keys.twin(folder))) else 0
+    etcd.txn([Modified(key, noted_at)], [Put(key, twin.folder)], idempotent=True)
+
+
+def is_earlier(etcd: Etcd, twin: Batch, orphan: Batch) -> bool:
+    """Whether `twin` is known to have been ingested before the orphan."""
+    if twin.ordinal and orphan.ordinal:
+        return twin.ordinal < orphan.ordinal
+    # Otherwise it is so if it came from the backup, which lacks the orphan.
+    return not etcd.get(keys.stray(twin.folder)) and not _is_later_ingest(etcd, twin, orphan.folder)
 
 
 def note_unfit(etcd: Etcd, dataset: str, batches: list[Batch]) -> None:
