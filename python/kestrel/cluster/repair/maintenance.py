@@ -163,6 +163,9 @@ class _Maintenance:
         has_news = self._sealed_changed.wait(self._context.config.settings.maintenance_seconds)
         self._sealed_changed.clear()
         self._labels.save(manifests.entries(), checks_one=not has_news)
+        config, node = self._context.config, self._context.node
+        if config.hosts[node.host] in config.control_hosts and node == config.nodes_on(node.host)[0]:
+            self._labels.removals.follow(manifests.entries())
 
     def _run_rescue(self) -> None:
         context, members = self._context, self._membership.members()

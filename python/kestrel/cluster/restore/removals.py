@@ -3,19 +3,21 @@
 A restore forgets those removals. The files may still exist, on a host that was down or for a result's kept columns,
 and would pass for data that is wanted. So each holder keeps an empty file, `removed/FOLDER`, and tells a
 restored catalog of it under `keys.REMOVED`. That never deletes anything: it only has the operator asked.
+
+Every holder may be down at the time, so one node of each control host notes the removals of the whole cluster.
 """
 
 import contextlib
-from collections.abc import Iterable
+from collections.abc import Callable, Collection, Iterable
 from pathlib import Path
 
 from kestrel.cluster.catalog import catalog, keys
 from kestrel.cluster.config import Node
 from kestrel.cluster.etcd import Etcd, Get, Put
-from kestrel.core.files import write_durably
+from kestrel.core.files import sync
 
 #: A node remembers so many removals, the latest.
-_REMEMBERED_MAX = 2000
+_REMEMBERED_MAX = 10_000
 #: Each takes two of a transaction's 128 operations.
 _FOLDERS_AT_ONCE = 60
 
@@ -33,13 +35,35 @@ class Removals:
         #: The revision of `keys.LAST_REMOVAL` at which the dropped batches were last read.
         self._seen: int | None = None
         self._has_reported = False
+        #: The sealed folders of the whole cluster, when `follow` last looked.
+        self._sealed: set[str] = set()
 
-    def note(self, folder: str) -> None:
+    def note(self, *folders: str) -> None:
         """A disk that cannot take the note must still be cleared."""
-        if not self._path(folder).exists():
+        if paths := [path for path in map(self._path, folders) if not path.exists()]:
             with contextlib.suppress(OSError):
                 self._dir.mkdir(exist_ok=True)
-                write_durably(self._path(folder), "")
+                for path in paths:
+                    path.touch()
+                sync(self._dir)
+
+    def follow(self, manifests: Collection[str]) -> None:
+        """Has this node note every removal, wherever the files lie. Give it the keys of all manifests, as they change."""
+        sealed = {key.removeprefix(keys.MANIFESTS) for key in manifests}
+        self.note(*self._having(keys.discarded, self._sealed - sealed))
+        # An adoption deletes the key that reported the removal. A restore that revives a folder has that key.
+        strays = self._having(keys.stray, (f for f in sealed - self._sealed if self._path(f).exists()))
+        self.forget(strays - self._having(keys.removed, strays))
+        if sealed and not self._sealed:
+            self._seen = None
+        self._sealed = sealed
+
+    def _having(self, key: Callable[[str], str], folders: Iterable[str]) -> set[str]:
+        gets, found = [Get(key(folder), keys_only=True) for folder in folders], set[str]()
+        for start in range(0, len(gets), _FOLDERS_AT_ONCE):
+            reads = catalog.read(self._etcd, gets[start : start + _FOLDERS_AT_ONCE]).reads
+            found.update(entry.key.rpartition("/")[2] for entries in reads for entry in entries)
+        return found
 
     def forget(self, folders: Iterable[str]) -> None:
         """For orphans that have been adopted."""
@@ -48,10 +72,11 @@ class Removals:
             self._seen = None  # It may have been adopted as dropped.
 
     def note_drops(self, here: set[str]) -> None:
-        """Notes those of these folders that are dropped batches, and forgets the oldest notes."""
+        """Notes the dropped batches among these folders and those that it follows, and forgets the oldest notes."""
         latest = entry.modified if (entry := self._etcd.get(keys.LAST_REMOVAL, fast=True)) else 0
         if latest == self._seen:
             return
+        here = here | self._sealed
         (dropped,) = self._etcd.txn(then=[Get(keys.DROPPED, prefix=True, keys_only=True)], fast=True).reads
         for folder in here.intersection(each.key.rpartition("/")[2] for each in dropped):
             self.note(folder)
