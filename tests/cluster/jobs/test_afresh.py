@@ -141,6 +141,17 @@ def test_a_job_of_some_days_outlasts_later_days_and_the_expiry_of_its_oldest(rig
     assert run("2026-03-03").neighbors(1000)
 
 
+def test_a_batch_whose_date_was_mistyped_does_not_let_expire_drop_all_others(rig):
+    for number, day in enumerate(("2026-01-01", "2206-01-02", "2206-01-03")):
+        add(rig, "mistyped", day, 1000 * number)
+    with pytest.raises(errors.InputError, match="2206-01-02"):
+        rig.client.expire("mistyped", batches_before="2026-03-01")
+    assert len(rig.client.batches("mistyped")) == 3
+    rig.client.expire(
+        "mistyped", batches_before="2206-01-03"
+    )  # Days in a row are no slip, whatever the clock says.
+
+
 def test_expire_deletes_no_job_that_has_taken_an_old_ones_id_and_empties_no_dataset_unasked(rig):
     add(rig, "old", "2026-01-01", 0)
     add(rig, "other", "first", 0)
