@@ -136,6 +136,23 @@ def _layout(arguments: argparse.Namespace, cores: int):
     return node_size, settings | parse_settings([*named, *arguments.set])
 
 
+def _refuse_other_layout(arguments: argparse.Namespace, config) -> None:
+    """A cluster that exists goes by its file, so an option that differs from that would do nothing."""
+    from kestrel.cluster.host.layout import parse_settings
+
+    settings = _layout(arguments, cores=1)[1]
+    names = [*parse_settings(arguments.set), *filter(settings.get, ("etcd_endpoints", "ray_address"))]
+    given = [(config.settings, name, settings[name]) for name in names]
+    for name in filter(vars(arguments).get, ("cores", "memory")):
+        given += [(node, name, getattr(arguments, name)) for node in config.nodes.values()]
+    for record, name, value in given:
+        if (found := getattr(record, name)) != value:
+            raise ConflictError(
+                f"{arguments.dir} holds a cluster with {name} = {json.dumps(found)}: "
+                f"leave that option out, or edit {config.path.name}"
+            )
+
+
 def _up(arguments: argparse.Namespace) -> None:
     extras.require("cluster", "`kestrel up`")
     from kestrel.cluster.config import Config
@@ -156,6 +173,7 @@ def _up(arguments: argparse.Namespace) -> None:
             raise ConflictError(
                 f"{arguments.dir} holds a cluster with --racks {racks} --copies {copies}: {remedy}"
             )
+        _refuse_other_layout(arguments, config)
     else:
         nodes = arguments.nodes or arguments.hosts or DEFAULT_NODES
         node_size, settings = _layout(arguments, max(1, len(os.sched_getaffinity(0)) // nodes))

@@ -64,8 +64,8 @@ def register(commands) -> None:
         "drop",
         _drop,
         "take batches out of a dataset",
-        "Later jobs leave these batches out. Jobs already submitted keep them, and results never change. "
-        "A dataset goes with its last batch.",
+        "Later jobs leave these batches out. Queued and running jobs keep them, and results never change. "
+        "The retry of a stopped job that has one needs `run --same-batches`. A dataset goes with its last batch.",
     )
     parser.add_argument("dataset", metavar="DATASET")
     parser.add_argument("names", nargs="*", metavar="BATCH")

@@ -60,7 +60,7 @@ def register(commands) -> None:
     parser.add_argument("--quiet", action="store_true", help="print only warnings and errors")
 
     add("jobs", _jobs, "list the jobs").add_argument("--json", action="store_true")
-    add("cancel", _cancel, "stop a job; `run` resumes it on the same points").add_argument(
+    add("cancel", _cancel, "stop a job; `run` resumes it, unless a batch of it is dropped").add_argument(
         "job", metavar="ID"
     )
     add("delete", _delete, "remove a job and its result, and free its id").add_argument("job", metavar="ID")

@@ -215,6 +215,15 @@ def test_up_refuses_another_size_for_the_same_folder(cluster):
     assert reply.returncode == 4 and "4 nodes" in reply.stderr
 
 
+@pytest.mark.parametrize(
+    "option", ["--set=copies=3", "--set=stall_seconds=7", "--memory=3GiB", "--cores=999"]
+)
+def test_up_passes_over_no_option_that_differs_from_the_clusters_file(cluster, option):
+    reply = cluster.kestrel("up", cluster.dir, option, check=False)
+    assert reply.returncode == 4 and "edit cluster.toml" in reply.stderr
+    cluster.kestrel("up", cluster.dir, "--set=copies=2")
+
+
 def test_a_node_is_held_to_its_cores(start_cluster):
     node = start_cluster(1, 1, "--cores=1").node("node0")
     cores = [os.sched_getaffinity(node["pid"]), *ask_threads(node["worker_pid"], os.sched_getaffinity)]
