@@ -244,6 +244,10 @@ class Calls:
             self._sockets = None
 
 
+class NoAnswer(UnavailableError):
+    """The server was not reached, or said nothing."""
+
+
 def fetch(
     config: Config,
     address: tuple[str, int],
@@ -271,7 +275,7 @@ def fetch(
             f"{place} has a certificate of another authority, or for another address"
         ) from None
     except (OSError, http.client.HTTPException) as error:
-        raise UnavailableError(f"{place}: {error}") from None
+        raise NoAnswer(f"{place}: {error}") from None
     finally:
         connection.close()
     if reply.status != 200:

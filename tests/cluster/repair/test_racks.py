@@ -9,7 +9,9 @@ from kestrel import errors
 from kestrel.cluster import membership
 from kestrel.cluster.catalog.records import COORDINATOR
 from kestrel.cluster.processes import ProcessRegistry
+from kestrel.cluster.restore.write_offs import PLEDGED
 
+from tests.cluster.restore.test_replaced_catalog import wait_until_none_is_written_off
 from tests.files import find_files
 
 
@@ -49,6 +51,16 @@ def assert_reads_whole(rig, job: str, points) -> None:
     expected = kestrel.knn(points, k=3).to_arrow().sort_by("id")
     found = rig.client.run("cards", job, k=3, regions=8).to_arrow().sort_by("id")
     assert found.cast(expected.schema).equals(expected)
+
+
+def test_five_hosts_go_on_without_a_rack_of_two(start_rig):
+    rig = start_rig(5, 5, "--racks=3", lease_seconds=4)
+    rig.client.ingest("cards", points := rig.points(2000))
+    wait_until_none_is_written_off(rig.cluster)
+    rig.until(lambda: len(rig.etcd.list(PLEDGED)) == 3)
+    destroy(rig.config, *(host.name for host in max(rig.config.racks.values(), key=len)))
+    rig.cluster.wait_for(lambda status: sum(node["state"] == "up" for node in status["nodes"]) == 3)
+    assert_reads_whole(rig, "night", points)
 
 
 def test_the_rack_of_the_coordinator_and_of_a_member_of_etcd_is_destroyed_in_a_job(start_rig):

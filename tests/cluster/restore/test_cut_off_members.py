@@ -3,21 +3,25 @@
 The tests up to that of the emptied disk share one cluster, and that one changes it.
 """
 
+import contextlib
 import shutil
 
 import kestrel
 import pytest
+from kestrel.cluster import web
 from kestrel.cluster.etcd import connect, connect_to
-from kestrel.cluster.etcd.disk import ask_hosts
+from kestrel.cluster.etcd.disk import ARE_YOU_SURE, ask_hosts
 from kestrel.cluster.host.supervisor import request_node
 from kestrel.cluster.jobs import client as jobs
 from kestrel.cluster.processes import ProcessRegistry
-from kestrel.cluster.restore.write_offs import LEFT_OUT, WRITTEN_OFF, NoteFile
+from kestrel.cluster.restore.census import SEEN_PATH
+from kestrel.cluster.restore.write_offs import LEFT_OUT, PLEDGED, WRITTEN_OFF, NoteFile
 from kestrel.core.options import JobOptions
 from kestrel.core.parallel import in_parallel
 from kestrel.errors import JobFailedError, UnavailableError
 
 from tests.cluster.etcd.test_etcd_members import crash, start_hosts, wait_until_waiting
+from tests.cluster.restore.test_grown_cluster import with_added_hosts
 from tests.cluster.restore.test_replaced_catalog import (
     NEW,
     OLD,
@@ -166,6 +170,49 @@ def test_no_catalog_begins_on_a_host_that_was_set_back_to_before_it_wrote_off_th
         cluster.kestrel("restore", tmp_path / "backup", "--name", NEW[0], "--without", *OLD)
         wait_for_nodes_on(cluster, NEW)
         assert try_ingest(cluster, tmp_path, TOO_FEW).returncode == 7
+
+
+def test_a_rack_of_two_that_was_only_cut_off_begins_no_catalog_beside_the_other_three(
+    start_cluster, tmp_path
+):
+    cluster, rack, others = start_cluster(5, lease_seconds=4), ["host0", "host3"], ["host1", "host2", "host4"]
+    wait_until_none_is_written_off(cluster)
+    catalog = connect(cluster.config, patience=120).across_restores()
+    until(lambda: len(catalog.list(PLEDGED)) == 3)
+    cluster.kestrel("backup", tmp_path / "backup")
+    take_away(cluster, *others)
+    # Its file has two more hosts, so that the restore itself asks for no person's word.
+    grown = with_added_hosts(cluster, 5, 6)
+    grown.kestrel("restore", tmp_path / "backup", "--name", rack[0], "--without", *others)
+    wait_for_nodes_on(cluster, rack)
+    assert try_ingest(cluster, tmp_path, TOO_FEW).returncode == 7
+
+
+def test_a_client_that_reaches_no_nodes_second_port_goes_on_without_two_control_hosts(
+    start_cluster, monkeypatch
+):
+    cluster = start_cluster(6, lease_seconds=4)
+    wait_until_none_is_written_off(cluster)
+    ingest(cluster, "first", 0)
+    config, connected = cluster.config, web.Calls.connected
+    last, closed = config.nodes["node5"], {node.metrics_port for node in config.nodes.values()}
+
+    def is_sure() -> bool:
+        with contextlib.suppress(UnavailableError):
+            return bool(web.fetch(config, (last.address, last.metrics_port), SEEN_PATH, ARE_YOU_SURE))
+        return False
+
+    def behind_a_firewall(calls, address, timeout):
+        if address[1] in closed:
+            raise TimeoutError("timed out")
+        return connected(calls, address, timeout)
+
+    until(is_sure)
+    take_away(cluster, *NEW)
+    wait_for_nodes_on(cluster, [*OLD, "host5"])
+    monkeypatch.setattr(web.Calls, "connected", behind_a_firewall)
+    for file in (cluster.file, cluster.dir / "read-only"):
+        assert [batch.name for batch in kestrel.connect(file).batches("d")] == ["first"]
 
 
 def lose_in_turn(cluster):

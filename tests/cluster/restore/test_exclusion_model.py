@@ -223,3 +223,39 @@ def test_hosts_that_were_cut_off_while_the_cluster_grew_begin_no_second_catalog(
 def test_a_control_host_that_was_lost_while_the_cluster_was_small_holds_nothing_up():
     is_heard, sizes = [True, True, False, False, False, *[True] * 20], {"c": 25, "d": 25, "e": 5}
     assert exclusion.may_go_on_at_every_size({"c": "e", "d": "e"}, "cde", is_heard, sizes)
+
+
+def has_split_with_pledges(hosts: str, are_kept: bool) -> bool:
+    """Any hosts restore. Any of them have pledged, any of those have told the old catalog, and one may have forgotten all."""
+    for joined in subsets(hosts):
+        restorers = dict.fromkeys(joined & {*hosts[:5]}, "")
+        is_heard = [host not in joined for host in hosts]
+        sizes = itertools.combinations_with_replacement(range(4, len(hosts) + 1), 2)
+        for (size_told, size), pledged in itertools.product(sizes, subsets(restorers)):
+            counted_by = dict.fromkeys(restorers, hosts[:size])
+            if exclusion.may_begin_by_own_counts(
+                restorers, joined, counted_by, pledged if are_kept else ()
+            ) and any(
+                exclusion.may_go_on_at_every_size(
+                    {}, restorers.keys() - {*unsure}, is_heard, dict.fromkeys(hosts, size_told), unsure, told
+                )
+                for told, unsure in itertools.product(subsets(pledged), ["", *restorers])
+            ):
+                return True
+    return False
+
+
+@pytest.mark.parametrize("count", range(4, 8))
+def test_a_pledge_lets_no_second_catalog_begin(count):
+    assert not has_split_with_pledges("abcdefg"[:count], are_kept=True)
+
+
+def test_the_model_finds_a_pledge_that_is_not_kept():
+    assert has_split_with_pledges("abcde", are_kept=False)
+
+
+def test_what_stays_available_to_five_hosts_whose_members_have_pledged():
+    assert exclusion.may_go_on({}, "ad", 3, 5, pledged="abc"), "a rack with a member and a spare is lost"
+    assert exclusion.may_begin(dict.fromkeys("de", ""), 2, 5, "abc"), "all members are lost"
+    assert exclusion.may_begin(dict.fromkeys("cde", ""), 3, 5, "abc"), "two are"
+    assert not exclusion.pledges("de", "abc", 5) and not exclusion.pledges("abc", "cde", 5)

@@ -127,7 +127,6 @@ def test_a_backup_from_before_the_cluster_grew_needs_no_more_hosts_than_a_later_
     assert [connect(new.config).get(COUNTS_BY + host).value for host in OLD[:2]] == [6, 6]
 
 
-@pytest.mark.xfail(strict=True, reason="only a node that joins tells a restored catalog of the added hosts")
 def test_a_restore_by_a_file_of_three_answers_nothing_before_a_node_has_joined(start_cluster, tmp_path):
     old = start_cluster(3, lease_seconds=4)
     old.kestrel("backup", tmp_path / "backup")

@@ -31,7 +31,7 @@ from kestrel.cluster.host.etcd_supervisor import EtcdSupervisor
 from kestrel.cluster.host.ray_host import RayHost
 from kestrel.cluster.names import last_address
 from kestrel.cluster.processes import ProcessRegistry, log_to_stderr
-from kestrel.cluster.restore import write_offs
+from kestrel.cluster.restore import census, enrolment, write_offs
 from kestrel.cluster.restore.roll_call import RollCall
 from kestrel.core.background import keep_running, stop_on_signals
 from kestrel.core.system import Process, allow_many_connections
@@ -146,6 +146,10 @@ class HostSupervisor:
                 )
                 routes[corruption.FILL_PATH] = lambda body: corruption.answer(registry, body)
                 routes[etcd_members.KNOWN_HOSTS_PATH] = lambda _: etcd_members.known_hosts(registry)
+                routes[census.RELAY_PATH] = lambda body: census.relay(self._config, catalog, body)
+                routes[enrolment.PATH] = lambda _: json.dumps(
+                    enrolment.remembered(self._config, registry.host.name).encode()
+                )
             if member and write_offs.are_kept(self._config):
                 roll_call = RollCall(self._config, registry.host.name, member.fence)
                 routes[write_offs.PATH] = roll_call.answer

@@ -39,7 +39,7 @@ from kestrel.cluster.membership import every_node
 from kestrel.cluster.processes import ProcessRegistry
 from kestrel.cluster.restore import gate, write_offs
 from kestrel.cluster.restore import generation as etcd_generation
-from kestrel.cluster.restore.enrolment import mark_unheard
+from kestrel.cluster.restore.enrolment import mark_unheard, remind
 from kestrel.cluster.restore.exclusion import better_founder
 from kestrel.cluster.restore.witness import Witness
 from kestrel.core.files import sync
@@ -153,6 +153,7 @@ def restore(config: Config, host: str, source: Path, without: Sequence[str], ove
         if not catalog.get("identity"):
             raise InputError(f"{source} is not a backup of this cluster; nothing was changed")
         _end_what_was_running(catalog)
+        remind(config, catalog, reports)
         mark_unheard(catalog, every_node(config, catalog))
         write_offs.leave_out(config, catalog, without, reports)
     if not {*reports} - {*without} <= {*ask_hosts(config)}:

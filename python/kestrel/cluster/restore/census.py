@@ -4,12 +4,14 @@ They are asked afresh each time. A lease would not do, since it outlasts the los
 """
 
 import contextlib
+import random
+import threading
 from collections.abc import Callable, Iterable, Iterator
 from concurrent.futures import ThreadPoolExecutor, as_completed
 
 from kestrel.cluster import membership, topology, web
 from kestrel.cluster.catalog import catalog, keys
-from kestrel.cluster.config import Config
+from kestrel.cluster.config import Config, Node
 from kestrel.cluster.etcd import Etcd, Get
 from kestrel.cluster.etcd.cold_start import latest_generation
 from kestrel.cluster.etcd.connection import lease_for_size
@@ -21,13 +23,15 @@ from kestrel.errors import KestrelError, UnavailableError
 
 #: Where a node serves the newest restored generation that its host has seen.
 SEEN_PATH = "/generation"
+#: Where a control host passes that question on to a node. A client need not reach the port of `SEEN_PATH`.
+RELAY_PATH = "/generation-of"
 _ASKED_AT_ONCE = 32
 
 
 def catch_up(config: Config, etcd: Etcd, fence: Fence) -> bool:
     """Whether this process is sure, or has just become so. `etcd` has its `fence`."""
     if not fence.is_sure(fence.seen()):
-        if doubt(config, etcd):
+        if doubt(config, etcd, is_host=True):
             return False
         fence.mark_caught_up()
     return True
@@ -40,7 +44,14 @@ def answer(fence: Fence, body: bytes) -> str:
     return str(seen)
 
 
-def doubt(config: Config, etcd: Etcd) -> str | None:
+def relay(config: Config, etcd: Etcd, body: bytes) -> str:
+    """What a control host serves at `RELAY_PATH`. `body` names a node."""
+    name = body.decode()
+    node = config.nodes.get(name) or topology.whole(config, etcd).node(name)
+    return web.fetch(config, (node.address, node.metrics_port), SEEN_PATH, ARE_YOU_SURE)
+
+
+def doubt(config: Config, etcd: Etcd, *, is_host: bool = False) -> str | None:
     """Why another catalog may have begun, and the remedy. None if that is ruled out."""
     if config.settings.etcd_endpoints:
         return None
@@ -48,7 +59,8 @@ def doubt(config: Config, etcd: Etcd) -> str | None:
         return _lone_voter(config, etcd)
     gets = [Get(write_offs.LEFT_OUT, True), Get(write_offs.WRITTEN_OFF, True), Get(write_offs.AT_RESTORE)]
     gets += [Get(DESIRED_MEMBERS), Get(write_offs.COUNTS_BY, True), Get(topology.KEY)]
-    left_out, published, at_restore, (desired,), counts, record = etcd.txn(then=gets).reads
+    gets.append(Get(write_offs.PLEDGED, True))
+    left_out, published, at_restore, (desired,), counts, record, pledges = etcd.txn(then=gets).reads
     recorded = topology.Topology.of(next(iter(record), None))
     config = recorded.complete(config)
     in_order = list({**recorded.hosts, **config.hosts})
@@ -67,14 +79,17 @@ def doubt(config: Config, etcd: Etcd) -> str | None:
         for host in catalog.unheard_hosts(etcd.list(keys.UNHEARD)):
             written_off.pop(host, None)
     written_off |= write_offs.by_host(published)
+    pledged = write_offs.by_host(pledges)
     with contextlib.closing(
-        _hosts_that_know_nothing_newer(config, etcd, desired.value["generation"])
+        _hosts_that_know_nothing_newer(config, etcd, desired.value["generation"], is_host)
     ) as hosts:
         for host, is_sure in hosts:
             silent.discard(host)
             (sure if is_sure else unsure).add(host)
             is_heard = [each in sure for each in in_order]
-            if exclusion.may_go_on_at_every_size(written_off, silent, is_heard, sizes, unsure - sure):
+            if exclusion.may_go_on_at_every_size(
+                written_off, silent, is_heard, sizes, unsure - sure, pledged
+            ):
                 return None
     restarted = [host for host in sorted(unsure - sure) if exclusion.has_pair([*silent, host], written_off)]
     partners = f", perhaps with {', '.join(restarted)}, which may have forgotten it" * bool(restarted)
@@ -110,10 +125,12 @@ def _have_all_yielded(config: Config, generation: int) -> bool:
     )
 
 
-def _hosts_that_know_nothing_newer(config: Config, etcd: Etcd, generation: int) -> Iterator[tuple[str, bool]]:
+def _hosts_that_know_nothing_newer(
+    config: Config, etcd: Etcd, generation: int, is_host: bool
+) -> Iterator[tuple[str, bool]]:
     """Each with whether it is sure. The control hosts first, which are nearly always enough, and then the nodes' hosts."""
 
-    silent = []
+    silent, is_shut_out = [], threading.Event()
     # Every host may be asking at once. Each that gave up would waste a handshake, and then ask half the nodes.
     timeout_min = lease_for_size(config) / 4
 
@@ -131,10 +148,22 @@ def _hosts_that_know_nothing_newer(config: Config, etcd: Etcd, generation: int) 
             return latest_generation({name: EtcdDisk(config, name).report()}) <= generation
         return False
 
+    def seen_by(node: Node, calls: web.Calls) -> str:
+        if not is_shut_out.is_set():
+            try:
+                return web.fetch(
+                    config, (node.address, node.metrics_port), SEEN_PATH, ARE_YOU_SURE, calls=calls
+                )
+            except web.NoAnswer:
+                if is_host or not relays:
+                    raise
+        seen = web.ask(config, random.choice(relays), RELAY_PATH, node.name, calls=calls)
+        is_shut_out.set()  # Behind a firewall, each further try would cost a timeout.
+        return seen
+
     def ask_node(host: str, calls: web.Calls) -> tuple[str, bool] | None:
         with contextlib.suppress(KestrelError):
-            address = nodes[host].address, nodes[host].metrics_port
-            if int(web.fetch(config, address, SEEN_PATH, ARE_YOU_SURE, calls=calls)) <= generation:
+            if int(seen_by(nodes[host], calls)) <= generation:
                 return host, True
         return None
 
@@ -142,6 +171,7 @@ def _hosts_that_know_nothing_newer(config: Config, etcd: Etcd, generation: int) 
     # Only if the others were not enough: a host may be silent because its disk is stuck, and a read never end.
     local = (name for name in silent if config.hosts[name].is_on_loopback)
     yield from ((name, False) for name in local if read_disk(name))
+    relays = [host for host in config.control_hosts if host.name not in silent]
     joined = membership.stores(etcd)
     nodes = {node.host: node for node in config.nodes.values() if node.name in joined}
     yield from _as_they_agree(ask_node, nodes)

@@ -1,16 +1,18 @@
 """How a node brings its cluster file to the topology, and keeps a copy of the topology on its disk.
 
 A backup may predate `add-host`. After its restore no job runs until every node of the backup has joined, and the first
-of them that remembers an added node has jobs wait for that one too.
+of them that remembers an added node has jobs wait for that one too. Some commands need no node, so the restore itself
+takes in what the control hosts' disks remember.
 """
 
 import contextlib
 import json
 import logging
 import threading
-from collections.abc import Mapping, Sequence
+from collections.abc import Iterable, Mapping, Sequence
+from functools import reduce
 
-from kestrel.cluster import membership, topology
+from kestrel.cluster import membership, topology, web
 from kestrel.cluster.catalog import catalog, keys
 from kestrel.cluster.config import Config, Node
 from kestrel.cluster.context import Context
@@ -18,9 +20,12 @@ from kestrel.cluster.errors import Garbled
 from kestrel.cluster.etcd import Clause, Etcd, Modified, Put
 from kestrel.cluster.topology import Proposal, Topology
 from kestrel.core.files import write_durably
+from kestrel.errors import KestrelError
 
 log = logging.getLogger(__name__)
 
+#: Where a control host serves what its nodes remember.
+PATH = "/topology"
 _FILE = "topology"
 #: Of a transaction's 128.
 _WRITES_AT_ONCE = 100
@@ -31,6 +36,32 @@ def mark_unheard(etcd: Etcd, hosts: Mapping[str, str], guard: Sequence[Clause] =
     marks = [Put(keys.unheard(node), host) for node, host in hosts.items()]
     for start in range(0, len(marks), _WRITES_AT_ONCE):
         etcd.txn(guard, marks[start : start + _WRITES_AT_ONCE], idempotent=True)
+
+
+def remembered(config: Config, host: str) -> Topology:
+    """What the disks of this machine's nodes have of the topology."""
+    return reduce(Topology.merged, (_recall(config, node)[0] for node in config.nodes_on(host)), Topology())
+
+
+def remind(config: Config, restored: Etcd, hosts: Iterable[str]) -> None:
+    """Gives a catalog that is being restored whatever these control hosts remember, and its backup lacks."""
+    new = old = Topology.of(entry := restored.get(topology.KEY))
+    for host in map(config.host, hosts):
+        try:
+            new = new.merged(Topology.decode(json.loads(web.ask(config, host, PATH))))
+        except KestrelError:  # It runs an earlier release, or is a stopped host of this machine.
+            new = new.merged(remembered(config, host.name)) if host.is_on_loopback else new
+    if new != old:
+        restored.put(topology.KEY, (entry.value if entry else {}) | new.encode())
+
+
+def _recall(config: Config, node: Node) -> tuple[Topology, Proposal | None]:
+    with contextlib.suppress(OSError, ValueError, TypeError, Garbled):
+        # Written twice, so that damage is not taken for an edit of the cluster file.
+        first, second = json.loads((node.dir / _FILE).read_text())
+        if first == second and first[0] == config.settings.id:
+            return Topology.decode(first[1]), Proposal(*first[2])
+    return Topology(), None
 
 
 class Enrolment:
@@ -90,12 +121,7 @@ class Enrolment:
         return self._recall()[1] is not None
 
     def _recall(self) -> tuple[Topology, Proposal | None]:
-        with contextlib.suppress(OSError, ValueError, TypeError, Garbled):
-            # Written twice, so that damage is not taken for an edit of the cluster file.
-            first, second = json.loads(self._path.read_text())
-            if first == second and first[0] == self._config.settings.id:
-                return Topology.decode(first[1]), Proposal(*first[2])
-        return Topology(), None
+        return _recall(self._config, self._node)
 
     def _remember(self) -> None:
         if self._recall() != (self._known, self._proposed):

@@ -19,6 +19,10 @@ A cluster grows, and a host that is cut off does not hear of that. So each contr
 which are the first so many of the topology, and tells the catalog how many. It is part of a pair only once enough of
 those very hosts have joined, and a catalog goes on only if it may at every size that a suspect could be counting by.
 
+Of five hosts, a restore must work on the two that are no members of etcd, so three are too few to go on without those.
+But a rack of two has a member. So a member of three *pledges* to be part of a pair only once three hosts have joined,
+and the other three may go on without that pair. It notes and publishes its pledge as it does a write-off.
+
 These functions are pure, and `tests/cluster/restore/test_exclusion_model.py` checks them in every case.
 """
 
@@ -31,6 +35,8 @@ from kestrel.cluster.etcd.cold_start import Report
 VOTERS_MIN = 2
 #: As many as etcd has members: a restore must work with all of those gone.
 _LEFT_OUT_MAX = 3
+#: The only size at which a pledge helps, and most of that.
+_PLEDGING_HOSTS, _PLEDGED_MIN = 5, 3
 
 #: For each control host, the hosts that it has written off. It may be among them itself.
 WriteOffs = Mapping[str, Collection[str]]
@@ -56,6 +62,16 @@ def hosts_to_go_on(hosts: int) -> int:
     return hosts - hosts_to_begin(hosts) + 1
 
 
+def pledges(members: Collection[str], written_off: Collection[str], hosts: int) -> bool:
+    """Whether a member with this note pledges. It does not if it may have to be restored with only one other."""
+    return hosts == _PLEDGING_HOSTS and min(len(members), hosts - len(written_off)) >= _PLEDGED_MIN
+
+
+def _without(pledged: Iterable[str], write_offs: WriteOffs) -> WriteOffs:
+    """Where too few can have joined, a host that has pledged is as if it had written itself off."""
+    return {**write_offs, **{host: [host] for host in pledged}}
+
+
 def is_small(hosts: int) -> bool:
     """Whether a restored catalog may have too few hosts to go on. It then writes off those that it left out."""
     return hosts_to_begin(hosts) < hosts_to_go_on(hosts)
@@ -78,29 +94,43 @@ def has_pair(hosts: Iterable[str], write_offs: WriteOffs) -> bool:
     )
 
 
-def may_begin(write_offs: WriteOffs, joined: int, hosts: int) -> bool:
+def may_begin(write_offs: WriteOffs, joined: int, hosts: int, pledged: Collection[str] = ()) -> bool:
     """`write_offs` are those that control hosts have brought to the restored catalog, and so knew before it."""
+    if joined < _PLEDGED_MIN:
+        write_offs = _without(pledged, write_offs)
     return joined >= hosts_to_begin(hosts) and has_pair(write_offs, write_offs)
 
 
 def may_go_on(
-    write_offs: WriteOffs, silent: Collection[str], heard: int, hosts: int, unsure: Collection[str] = ()
+    write_offs: WriteOffs,
+    silent: Collection[str],
+    heard: int,
+    hosts: int,
+    unsure: Collection[str] = (),
+    pledged: Collection[str] = (),
 ) -> bool:
     """`heard` hosts are sure that they know of no newer catalog, and the `silent` control hosts have not said so.
 
     The `unsure` control hosts know of none, but may have forgotten. If both of a pair have, their catalog is gone.
     """
+    if hosts - heard < _PLEDGED_MIN:
+        write_offs = _without(pledged, write_offs)
     suspects = [silent, *([one, other] for one in silent for other in unsure)]
     return heard >= hosts_to_go_on(hosts) or not any(has_pair(each, write_offs) for each in suspects)
 
 
 def may_begin_by_own_counts(
-    write_offs: WriteOffs, joined: Collection[str], counted_by: Mapping[str, Collection[str]]
+    write_offs: WriteOffs,
+    joined: Collection[str],
+    counted_by: Mapping[str, Collection[str]],
+    pledged: Collection[str] = (),
 ) -> bool:
     """`may_begin`, where each control host of `write_offs` counts only the hosts that it has noted."""
     return any(
         all(
-            may_begin({host: write_offs[host] for host in pair}, len({*hosts} & {*joined}), len(hosts))
+            may_begin(
+                {host: write_offs[host] for host in pair}, len({*hosts} & {*joined}), len(hosts), pledged
+            )
             for hosts in (counted_by[host] for host in pair)
         )
         for pair in itertools.combinations(write_offs, 2)
@@ -113,12 +143,13 @@ def may_go_on_at_every_size(
     is_heard: Sequence[bool],
     sizes: Mapping[str, int],
     unsure: Collection[str] = (),
+    pledged: Collection[str] = (),
 ) -> bool:
     """`is_heard` is for every host, in the topology's order. Each control host counts by at least its `sizes` of them."""
     pairs = (pair for pair in itertools.combinations([*silent, *unsure], 2) if has_pair(pair, write_offs))
     smallest = min([len(is_heard), *(sizes[host] for pair in pairs for host in pair)])
     return all(
-        may_go_on(write_offs, silent, heard, size, unsure)
+        may_go_on(write_offs, silent, heard, size, unsure, pledged)
         for size, heard in enumerate(itertools.accumulate(map(int, is_heard)), 1)
         if size >= smallest
     )

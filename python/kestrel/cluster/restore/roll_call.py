@@ -14,6 +14,7 @@ from kestrel.cluster.restore.write_offs import (
     AT_RESTORE,
     COUNTS_BY,
     LEFT_OUT,
+    PLEDGED,
     WRITTEN_OFF,
     Note,
     NoteFile,
@@ -54,8 +55,10 @@ class RollCall:
             Get(WRITTEN_OFF, True),
             Get(WRITTEN_OFF + self._me),
             Get(COUNTS_BY + self._me),
+            Get(PLEDGED + self._me),
+            Get(AT_RESTORE),
         ]
-        left_out, published, own, size, at_restore = etcd.txn(then=[*gets, Get(AT_RESTORE)], fast=True).reads
+        left_out, published, own, size, pledge, at_restore = etcd.txn(then=gets, fast=True).reads
         left_out, published, old = still_left_out(left_out, at_restore), by_host(published), self._file.read()
         if self._me in left_out and not cold_start.is_superseded(report := self._disk.report(), report.seen):
             etcd.delete(LEFT_OUT + self._me)
@@ -68,7 +71,8 @@ class RollCall:
         else:
             return
         is_size_told = not new.hosts or by_host(size) == {self._me: len(new.hosts)}
-        if new != old or published.get(self._me) != sorted(new.written_off) or not is_size_told:
+        is_told = published.get(self._me) == sorted(new.written_off) and bool(pledge) == bool(new.pledged)
+        if new != old or not is_told or not is_size_told:
             self._publish(etcd, old, new, Modified(WRITTEN_OFF + self._me, own[0].modified if own else 0))
         elif not left_out:
             self._is_note_current = True
@@ -95,18 +99,21 @@ class RollCall:
         members = desired.value["hosts"] if self._me in desired.value["hosts"] else ()
         hosts, sizes = frozenset(topology.read(etcd).hosts), by_host(etcd.list(COUNTS_BY, fast=True))
         up_to_date = frozenset(host for host, size in sizes.items() if size >= len(hosts) > 0)
-        return Note(frozenset(written_off), retired, frozenset(members), hosts, up_to_date)
+        pledged = [self._me] if exclusion.pledges(members, written_off, len(hosts)) else []
+        return Note(
+            frozenset(written_off), retired, frozenset(members), hosts, up_to_date, frozenset(pledged)
+        )
 
     def _publish(self, etcd: Etcd, old: Note, new: Note, is_latest: Clause) -> None:
-        """A write-off is on the disk before it is in the catalog, and stays there longer."""
-        self._file.write(
-            Note(old.written_off | new.written_off, old.retired & new.retired, old.members, new.hosts)
-        )
+        """A write-off or a pledge is on the disk before it is in the catalog, and stays there longer."""
+        both = Note(old.written_off | new.written_off, old.retired & new.retired, old.members, new.hosts)
+        self._file.write(both._replace(pledged=old.pledged | new.pledged))
         still_drained = [
             Exists(membership.DRAINING + self._nodes[host][0]) for host in new.retired - old.retired
         ]
         writes = [Put(WRITTEN_OFF + self._me, sorted(new.written_off))]
         writes += [Put(COUNTS_BY + self._me, len(new.hosts))] if new.hosts else []
+        writes.append(Put(PLEDGED + self._me, True) if new.pledged else Delete(PLEDGED + self._me))
         if etcd.txn([is_latest, *still_drained], writes).succeeded:
             self._file.write(new)
             self._is_note_current = True  # Or it has just written itself off, which covers whatever it lacks.
@@ -118,7 +125,8 @@ class RollCall:
         notes = ask_notes(self._config, published.keys() & self._nodes.keys())
         written_off = {host: note.written_off.union(published[host]) for host, note in notes.items()}
         counted_by = {host: note.hosts or hosts for host, note in notes.items()}
-        if exclusion.may_begin_by_own_counts(written_off, joined, counted_by):
+        pledged = [host for host, note in notes.items() if note.pledged]
+        if exclusion.may_begin_by_own_counts(written_off, joined, counted_by, pledged):
             writes = [Delete(LEFT_OUT, prefix=True)]
             if exclusion.is_small(len(hosts)):
                 writes = [write for host in left_out for write in give_up(host)]

@@ -22,6 +22,8 @@ from kestrel.errors import ConflictError, InputError, KestrelError, UnavailableE
 WRITTEN_OFF = "etcd/written-off/"
 #: For each control host, how many hosts it counts by. Never more than its disk says. A restore keeps these.
 COUNTS_BY = "etcd/counts-by/"
+#: The control hosts that have pledged. Never more than their disks say.
+PLEDGED = "etcd/pledged/"
 #: The hosts that a restore went ahead without, if they could run the old catalog. It acknowledges nothing meanwhile.
 LEFT_OUT = "etcd/left-out/"
 #: The control hosts that there were at the restore. Their disks may hold notes that they gave to another catalog.
@@ -47,6 +49,8 @@ class Note(NamedTuple):
     hosts: frozenset[str] = frozenset()
     #: The control hosts that had told the catalog that they count by all of those. A backup may be older than that.
     up_to_date: frozenset[str] = frozenset()
+    #: Itself, if it has pledged.
+    pledged: frozenset[str] = frozenset()
 
     def encode(self) -> str:
         """In JSON."""
@@ -87,7 +91,7 @@ def are_kept(config: Config) -> bool:
 
 
 def by_host(entries: Iterable[Entry]) -> dict:
-    """From the keys under `WRITTEN_OFF`, `COUNTS_BY` or `LEFT_OUT`."""
+    """From the keys under `WRITTEN_OFF`, `COUNTS_BY`, `PLEDGED` or `LEFT_OUT`."""
     return {entry.key.rpartition("/")[2]: entry.value for entry in entries}
 
 
@@ -124,9 +128,8 @@ def retired_by_all(config: Config, hosts: Iterable[str]) -> set[str]:
 def leave_out(config: Config, catalog: Etcd, without: Sequence[str], reports: dict[str, Report]) -> None:
     """Prepares a restored catalog, which counts on nothing that its backup knew of the hosts."""
     hosts = [host.name for host in config.control_hosts]
-    catalog.txn(
-        then=[Delete(WRITTEN_OFF, True), Delete(LEFT_OUT, True), Put(AT_RESTORE, hosts)], idempotent=True
-    )
+    forgotten = [Delete(prefix, True) for prefix in (WRITTEN_OFF, PLEDGED, LEFT_OUT)]
+    catalog.txn(then=[*forgotten, Put(AT_RESTORE, hosts)], idempotent=True)
     if not exclusion.could_run_a_catalog(left_out := {*hosts} & {*without}):
         return
     is_doubtful = exclusion.needs_a_person(left_out, _rosters(config, reports), len(config.hosts))
