@@ -18,6 +18,7 @@ from kestrel.cluster.catalog import catalog, keys, summary
 from kestrel.cluster.catalog.manifest import Batch, Manifest, sign_conflict
 from kestrel.cluster.catalog.summary import Shape
 from kestrel.cluster.etcd import Absent, Clause, Created, Etcd, Get, Outcome, Put, Unchanged
+from kestrel.cluster.etcd.members import DESIRED_MEMBERS
 from kestrel.errors import ConflictError, InputError, KestrelError
 from kestrel.io.columns import line_up
 
@@ -80,8 +81,9 @@ def admit(etcd: Etcd, dataset: str, candidate: Candidate) -> Batch | Vacancy:
     batch = candidate.batch
     by_digest, *by_rows = catalog.content_keys(dataset, batch)
     record_key, own_keys = keys.dataset(dataset), (keys.batch(dataset, batch.name), by_digest)
-    live, outcome = bearing_on(etcd, dataset, candidate, [*map(Get, own_keys), *catalog.LastRestore.GETS])
-    record, namesake, twin, *restores = outcome.reads
+    also = [*map(Get, (*own_keys, DESIRED_MEMBERS)), *catalog.LastRestore.GETS]
+    live, outcome = bearing_on(etcd, dataset, candidate, also)
+    record, namesake, twin, roster, *restores = outcome.reads
     for other, error in objections(dataset, live, candidate):
         if error:
             raise error
@@ -96,7 +98,12 @@ def admit(etcd: Etcd, dataset: str, candidate: Candidate) -> Batch | Vacancy:
     first = {"dim": batch.dim, "metric": batch.metric, "kept": batch.kept, "slots_dropped": 0}
     is_new_shape = Shape.of(batch) not in map(Shape.of, live)
     writes = [Put(record_key, record[0].value if record else first)] if is_new_shape else []
-    ordinal = catalog.LastRestore.of(*restores).generation, outcome.revision
+    # A catalog that is founded anew has had no restore, and its revisions begin again.
+    generations = [
+        catalog.LastRestore.of(*restores).generation,
+        *(each.value["generation"] for each in roster),
+    ]
+    ordinal = max(generations), outcome.revision
     return Vacancy(dataset, conditions, writes, features_of(live) or batch.features, ordinal)
 
 

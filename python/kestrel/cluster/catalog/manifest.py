@@ -114,7 +114,8 @@ class Batch(_Record):
     #: knows no type of that name, and so cannot commit a job over the batch.
     has_negative_ids: bool = False
     #: Its place among the ingests: the catalog's generation and revision just before it was recorded. Unlike `added`
-    #: it is in the label, and so survives a restore. Empty in the records of earlier releases.
+    #: it is in the label, and so survives a restore. Empty in the records of earlier releases, until an adoption
+    #: gives them a longer one.
     ordinal: tuple[int, ...] = ()
     #: True if it is known not to be a table whose rows Kestrel numbered.
     has_own_ids: bool = False
@@ -129,6 +130,11 @@ class Batch(_Record):
     def generation(self) -> int:
         """That of the catalog into which it was ingested. 0 if that is not known."""
         return self.ordinal[0] if self.ordinal else 0
+
+    @property
+    def is_of_earlier_release(self) -> bool:
+        """Whether a release that had no ordinals ingested it."""
+        return len(self.ordinal) != 2
 
     @property
     def lacks_ids(self) -> bool:

@@ -48,7 +48,7 @@ def refuse_distinct_points(
 
 
 def _may_be_numbered(reader: BatchReader, batch: Batch) -> bool:
-    if batch.ordinal or batch.id_type != ENGINE_ID_TYPE:
+    if not batch.is_of_earlier_release or batch.id_type != ENGINE_ID_TYPE:
         return batch.has_default_ids
     shards = filter(is_shard, reader.folder(batch).files)
     return all(reader.ids(batch, file).max() < batch.points for file in shards)

@@ -39,17 +39,26 @@ def _of_batches(batches: list[tuple[str, Batch]], wanted: set[str]) -> Iterator[
         return batch.folder not in wanted, not batch.ordinal, [-n for n in batch.ordinal], batch.ingested_at
 
     def claims(dataset: str, batch: Batch) -> list[tuple[object, ...]]:
-        if batch.ordinal or batch.folder not in wanted:
-            return []
-        return [(dataset, batch.name), (dataset, date_of(batch.name), batch.ingested_at)]
+        name = [] if batch.ordinal else [(dataset, batch.name)]
+        return [*name, (dataset, date_of(batch.name), batch.ingested_at)] if batch.folder in wanted else []
 
     rivals = Counter(claim for each in batches for claim in claims(*each))
+    ties = {claim for each in batches if not each[1].ordinal for claim in claims(*each) if rivals[claim] > 1}
+    #: By dataset and day, a batch that was left. Any that is adopted before it would come before it.
+    left: dict[tuple[object, ...], str] = {}
     for dataset, batch in sorted(batches, key=lambda each: place(each[1])):
-        doubt = (
-            f"an earlier release ingested batch {batch.name} at {batch.ingested_at}, and another orphan of dataset "
-            f"{dataset} has that name or that time, so name the older first"
-        )
-        yield batch.folder, doubt if any(rivals[claim] > 1 for claim in claims(dataset, batch)) else None
+        day, doubt = (dataset, date_of(batch.name)), None
+        if not ties.isdisjoint(claims(dataset, batch)):
+            doubt = (
+                f"batch {batch.name} was ingested at {batch.ingested_at}, another orphan of dataset {dataset} has that "
+                "name or that time, and an earlier release ingested one of them, so name the older first"
+            )
+            left |= {} if batch.ordinal else {day: batch.name}
+        elif day in left and batch.folder in wanted:
+            doubt = (
+                f"batch {batch.name} was ingested at {batch.ingested_at}, so adopt it after batch {left[day]}"
+            )
+        yield batch.folder, doubt
 
 
 def _of_results(jobs: dict[str, str], sealed: set[str], removed: set[str]) -> Iterator[Step]:

@@ -25,7 +25,7 @@ from kestrel.cluster.config import Config
 from kestrel.cluster.etcd import Clause, Delete, Entry, Etcd, Exists, Get, Modified, Put
 from kestrel.cluster.failures import explain, is_loss
 from kestrel.cluster.membership import NODES_ASKED_AT_ONCE
-from kestrel.cluster.restore import twins
+from kestrel.cluster.restore import ordinals, twins
 from kestrel.cluster.restore.labels import batch_in, job_in
 from kestrel.cluster.restore.removals import was_removed
 from kestrel.core.files import sync, sync_folders_above
@@ -166,10 +166,11 @@ def _adopt_batch(
         raise DataLostError(f"a file of {folder} is corrupt, so it takes no other batch's place")
     # The orphan stops the dataset's jobs until it is recorded, so none can run between these two steps.
     datasets.drop_exactly(etcd, dataset, conflicts)
+    ordinals.place_later_ingests(etcd, dataset)
     if isinstance(room := admission.admit(etcd, dataset, candidate), Batch):
         raise _overtaken(manifest)
-    # One of an earlier release comes before all that have their own ordinals, and after those adopted before it.
-    writes = room.filling(replace(batch, ordinal=batch.ordinal or (0, 0, *room.ordinal)), manifest)
+    ordinal = batch.ordinal or ordinals.for_orphan(etcd, dataset, batch, room.ordinal)
+    writes = room.filling(replace(batch, ordinal=ordinal), manifest)
     _record(etcd, folder, manifest, room.conditions, [*writes, Put(keys.adopted(dataset), folder)])
     names = ", ".join(conflict.name for conflict in conflicts)
     return f"Adopted {manifest.owner}{f', in place of {names}, whose files are gone' if conflicts else ''}."
@@ -188,7 +189,9 @@ def _candidate(config: Config, etcd: Etcd, batch: Batch, manifest: Manifest) -> 
             admission.IN_PART if has_at_an_end(config.store_client(), etcd, larger, files, smaller) else None
         )
 
-    return admission.Candidate(batch, by_position=True, checks_ids=any(batch.ordinal[:2]), overlap=overlap)
+    return admission.Candidate(
+        batch, by_position=True, checks_ids=not batch.is_of_earlier_release, overlap=overlap
+    )
 
 
 def _adopt_job(
