@@ -7,6 +7,12 @@ Earlier bugs share two entries: [those that the first fault tests found](first-f
 
 ## Wrong answers
 
+- [An adopted batch came before older ones of the backup](adopted-batch-jumped-ahead.md)
+- [`orphans copy` lost a batch's names and its metric](orphans-copy-lacked-names.md)
+- [A catalog that was restored by a file of three hosts answered beside another](restore-by-a-file-of-three.md)
+- [`adopt --all` undid a removal that no holder had seen](removal-that-no-holder-saw.md)
+- [`--on-repeat first` lost distinct points of an earlier release's matrices](earlier-matrices-lost-points.md)
+- [A batch without ids counted twice if it was sent again amid new rows](batch-amid-new-rows.md)
 - [Adoption took what an ingest refuses, and refused what it takes](adoption-had-its-own-rules.md)
 - [Adopted batches lost their order](adoption-lost-the-order.md)
 - [`adopt --all` committed a cancelled job, or a deleted result](adoption-revived-removed-results.md)
@@ -142,6 +148,10 @@ Earlier bugs share two entries: [those that the first fault tests found](first-f
 
 ## Lost data
 
+- [`up --set copies=3` left an existing cluster with two](up-ignored-settings.md)
+- [One batch with a mistyped date switched off the guard of `expire`](future-date-disarmed-expire.md)
+- [A remake let go of the batch that an adopted result held](remake-lost-the-pin.md)
+- [A batch whose drop no node remembered passed for a copy of its successor](forgotten-drop.md)
 - [Adoption dropped a live batch that lay on added hosts](adoption-overlooked-added-hosts.md)
 - [`--afresh` deleted a result before its successor existed](afresh-deleted-first.md)
 - [`backup` copied a damaged member of etcd over the last good backup](backup-of-a-damaged-member.md)
@@ -280,6 +290,8 @@ Earlier bugs share two entries: [those that the first fault tests found](first-f
 ## Hangs, outages, crashes and false refusals
 
 - [A bad old feed set the types of a new dataset](bad-old-feed-set-the-types.md)
+- [The loss of a rack shut out clients behind a firewall](lost-rack-shut-clients-out.md)
+- [Five hosts in three racks stopped when a rack of two was lost](rack-of-two-stopped-five-hosts.md)
 - [A forked child hung on a bucket, and could crash its parent](forked-child-on-a-bucket.md)
 - [A fourth host woke the doubt of an old restore](fourth-host-woke-an-old-doubt.md)
 - [A first day of whole amounts got every later day refused](fractions-after-whole-amounts.md)

@@ -17,7 +17,7 @@ Hosts that were *off* during both `add-host` and a restore begin nothing by them
 
 A restore from a file of three does not know of added control hosts, to which etcd's members may have moved. Once a node remembers them, the restored catalog takes them for suspects.
 
-**Left.** Until that node has joined, such a catalog answers the commands that need no node. It acknowledges no batch and commits no job. This comes from reading.
+Until that node had joined, such a catalog [still answered some commands](restore-by-a-file-of-three.md).
 
 **Test.** `test_hosts_with_the_old_file_begin_no_catalog_beside_one_that_can_go_on` in `tests/cluster/restore/test_grown_cluster.py`, and `has_split_while_growing` in `test_exclusion_model.py`.
 

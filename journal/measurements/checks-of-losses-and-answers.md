@@ -50,6 +50,23 @@ Converting a CSV takes up to twice as long, and 2.7 times if every row has odd q
 Readers who had not made the changes found those for repair, restores, etcd and the fault check as strict as before. Three tests of extreme scores have milder input, since the old input is now refused, and one matches a shorter message.
 A test of lists of cards sets titles aside. Tests that asserted a mended behaviour now assert its refusal. The new seed of the fault check has its operator write hosts off when a lost rack puts the cluster in doubt.
 
+## Leads that were ruled out
+
+These were settled by reading, and not staged, unless a test is named.
+
+| Lead | Why it is no bug |
+|---|---|
+| A rolled-back file sets the record's `copies` to 2. | Each running host still announces 3, and the strictest decides. Two count only once no running host's file asks for three, which is how the manual has one lower them. |
+| A file without racks wipes them, on the first host back after a power cut. | The first host with racks brings them back. Until then the hosts see just what they would if the racks had been given up to carry on in one, as the manual describes. |
+| A rolled-back file moves other hosts; a digest in `taken` hides a rebuilt one. | The record no longer keeps a history. `test_one_rack_never_passes_for_two_while_one_running_host_has_the_right_file` draws such files. |
+| A restore keeps the backup's address of a host that has moved. | That host corrects it as its node joins. |
+| `adopt` counts retired hosts as down for ever. | One that is drained or written off counts only where the catalog lists it as a holder, and the refusal then names the `drop` that ends it. The other refusals now name `orphans write-off`. |
+| Each restore waits for a drained host. | Its drain may have been undone since the backup, so it may hold orphans. |
+| A node with an unmounted disk clears its `unheard` mark. | That is a lost disk, and the other holder is still waited for. |
+| Adoption misses the overlap with a revived predecessor. | That batch is listed again like any whose drop was undone, until the drop is repeated. |
+| An orphan without names is adopted by position. | `ingest` takes such a batch in the same way. |
+| `twins.note_unfit` or `note_drop` lands late. | Their unguarded writes only make an orphan stop jobs again. |
+
 ## Leads that nobody followed
 
 Most come from reading, and were not staged.
@@ -59,45 +76,31 @@ Most come from reading, and were not staged.
 - The ring of liveness probes and the coordinator's standby (`jobs/standby.py`) still go by the host's file, so an added host's death is noticed only by its lease.
 - Orphans are not handed over on notice (a stated exception of P75).
 - The guards against late writes in `etcd write-off`, a node's join and the opening of an upload have no test of their own. Nor has the order in which a host with notice takes its files (a silent partner's first).
-- docs/recovery.md has `adopt` first and "drop again" second. For a batch that was dropped and ingested again unchanged, `adopt` calls the new one a second copy, so that drop should silently take both (`twins.note_whole`).
-- `orphans copy` seems to lose the features' names and the metric.
 - `etcd replace` that is interrupted, and repeated with another NEW, may never remove OLD.
-- A node that starts with its disk unmounted clears its `unheard` mark.
 - `restore HOST_DIR/etcd/data` pauses the member, and the supervisor restarts one that is paused for 10 s, perhaps while a large database is being read.
-- `up DIR --set copies=3` on an existing cluster seems to be ignored. `add-host` ignores nodes' folders that were edited by hand.
-- A drained host that was taken out of cluster.toml stays in the topology, so every later restore needs `orphans write-off` for it.
+- `add-host` ignores nodes' folders that were edited by hand.
 - `is_cluster_stopping` counts every undrained host that there ever was. After much turnover, notice would wait for no job.
-- A host rebuilt with an empty disk back into an earlier rack has a digest in `taken`, and is ignored.
-- `Topology.merged` drops `taken` when versions tie after a restore, and keeps the backup's address for a host that has moved.
 - Hosts stopped in turn now copy all data towards the last ones, which hold etcd. Their disks could fill.
 - Squares: each change of the topology has every node read it through etcd's log and sync it (hosts added one by one);
   each leaver lists all manifests in each pass. Neither was measured.
 - `backup` needs a direct line to two members, and any one garbled record stops it.
-- The first host back after a power cut sees nobody `running`, so one rackless file wipes the racks. The next file fills them in, even an old one.
-- A rolled-back file that the record never saw (from before an upgrade) is news, and moves other hosts.
-- One rolled-back file sets the record's `copies` to 2; only running hosts' announcements then keep three.
 - A restore cannot wait for an added host that is off, if every disk that knew of it is gone and no file names it.
 
 ### Batches, jobs and the night
 
 - A wholly empty local folder (no `_SUCCESS`, e.g. an unmounted mount point) still counts as a feed without rows, as 91b70f1's tests require. The next night lists what arrives in it.
-- An orphan without feature names is adopted by position even if the dataset was begun again with names while all its holders were down.
 - A result cannot be made again once its oldest batch has expired, although kept columns hold that batch on the disks.
 - A remake's pin, and that of a job whose `--since`/`--until` leave a batch out, names every folder (about 35 bytes each).
 - `--afresh` beside a coordinator of 91b70f1 was reasoned about (exit 8, old result stays), not run.
-- Other writes that may land late: `drain._mark` (its guard misses deletions), `Upload._note` after the seal, `twins.note_*`, `write_offs.py:116-163`, `roll_call.py:53`.
-- Two `.npy` batches without `--first-id`, with `--on-repeat first`: the second's distinct points would be left out. `run` prints no word of rows left out (seen).
+- Other writes that may land late: `drain._mark` (its guard misses deletions), `Upload._note` after the seal, `roll_call.py`'s deletion of its own `LEFT_OUT` key.
 - Floats cast into decimal(9, 2), and the dataset then widened to decimal(38, 18): the same ingest would be refused as corrected (P21).
 - timestamp[us] counts as wider than [ms], so a far sentinel in an earlier batch would fail every export.
 - A repeated ingest, or an `expire`, that races another `expire` may exit with 5.
 - `have_vanished` counts a holder whose disk gives errors but which answers pings, until its probe notices (P79).
 - Each change of priority counts as a lost coordinator, and 16 with no task done would fail the job.
 - `--new-since` with a whole day's slices named one by one compares only yesterday's slices of the same names.
-- One batch with a mistyped future date disables `expire`'s guard. `--jobs-before` alone has none.
 - `with_common_key` changes the input of a 91b70f1 result whose dataset has a batch that only keeps the key, so its remake may fail.
-- Adoption misses an overlap between an appended feed without ids and its dropped, revived predecessor of the same generation.
 - `adopt --all` leaves 91b70f1's slices of one day that share a second, which is most of 400.
-- A catalog that is founded anew has generation 0 and low revisions, so its batches may be adopted as older than the backup's.
 - `_see_to_result` reads `report["batch_folders"]`, where `_batches_to_remake` allows for its absence.
 - The planted bugs still apply, but were not run. The random nights never reach `--allow-empty`.
 

@@ -75,7 +75,7 @@ Many new tests were not run against the code before their fix.
 ### From reading
 
 - An ingest reads every batch's record if its rows have no ids, or while the dataset has a batch of an earlier release. Each share of an export goes through all kept columns. One coordinator rewrites every shard that has a repeat.
-- Kept copies are confirmed at the commit, and not read back. `adopt` counts retired hosts as down, and may exit with 7 for ever.
+- Kept copies are confirmed at the commit, and not read back.
 - `Topology.merged` keeps a backup's copysets, so a restore may half undo a split. Failed moves of a rebalance are not repeated. A returning host's file brings back racks that were given up.
 - If `etcd replace` is killed after its write and another member dies, every `replace` may be refused. Two members with new addresses at once were not tried.
 - A worker that misses the end of a job, between two coordinators, keeps its hung tasks. `ray.init`, and a worker's call to its keeper, have no deadline.

@@ -1,0 +1,16 @@
+# A batch without ids counted twice if it was sent again amid new rows
+
+**Found by** an independent check of the fixes to admission.
+
+**How it showed.** An input had new rows, then a whole batch, then more new rows. It was acknowledged. So was a grown feed whose first row had a corrected kept value.
+
+**Cause.** Only the two ends of the input were compared, and only if the end row's mark matched.
+
+**Fix.** A digest is a sum over rows. So running sums of the rows' hashes give the digest of every run, and each smaller batch is sought at every place. That needs nothing new in a record, and replaces the 256 blind reads for an earlier release's batches.
+A batch of up to 1,000 rows must also match in the kept values of all rows, or of its first or last. One of under ten rows is still sought only at the ends.
+
+**What did not work.** Nothing can find a part of a batch, or rows that are scattered among new ones. A feed that repeats a row, and one with a second transaction of the same values, are the same bytes. The manual says that such rows count as new.
+
+**Test.** `test_rows_without_ids_are_not_added_again_amid_new_ones` in `tests/cluster/catalog/test_admission.py`, and the two after it.
+
+**Cost.** An input without ids is read once more if its dataset has a smaller batch. Above a million rows the sums take 8 bytes a row in the temporary folder. Each smaller batch costs one pass over them. This was not timed.

@@ -1,0 +1,13 @@
+# `orphans copy` lost a batch's names and its metric
+
+**Found by** an independent reading, as a lead.
+
+**How it showed.** The copy had one column `vector`, in an order that nothing told. It could be ingested only by position, and as Euclidean unless its user remembered otherwise.
+
+**Cause.** Both are in the label, which `discard` deletes.
+
+**Fix.** The copy has a column for each named feature too, and the command prints the options that ingest it as it was. `vector` stays for the programs that read it.
+
+**Test.** `test_the_copy_of_a_batch_has_its_features_by_name_and_tells_its_metric` in `tests/cluster/restore/test_as_it_was.py`.
+
+**Cost.** Such a copy is twice as large. A batch that lacks files, or keeps a feature under cosine, gets no named columns.
