@@ -8,6 +8,7 @@ Earlier bugs share two entries: [those that the first fault tests found](first-f
 ## Wrong answers
 
 - [An adopted batch came before older ones of the backup](adopted-batch-jumped-ahead.md)
+- [A second restore shuffled an earlier release's batches](second-restore-shuffled-batches.md)
 - [`orphans copy` lost a batch's names and its metric](orphans-copy-lacked-names.md)
 - [A catalog that was restored by a file of three hosts answered beside another](restore-by-a-file-of-three.md)
 - [`adopt --all` undid a removal that no holder had seen](removal-that-no-holder-saw.md)

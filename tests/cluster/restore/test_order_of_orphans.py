@@ -22,6 +22,7 @@ def upgraded(start_module_rig):
     """The backup has `a`. The records of the batches with capital letters are as a client of 91b70f1 left them."""
     rig = start_module_rig(2)
     seconds = {"mixed": {"B": 1, "c": 2, "D": 3}, "tied": {"b": 1, "C": 1, "D": 2}}
+    seconds["twice"] = {"B": 1, "C": 2, "D": 3}
     for dataset in seconds:
         add(rig, dataset, "a")
     rig.kestrel("backup", rig.folder / "backup")
@@ -35,6 +36,8 @@ def upgraded(start_module_rig):
         record = label.value["records"][keys.batch(dataset, name)]
         record["ingested_at"] = f"2020-01-01T00:00:0{seconds[dataset][name]}+00:00"
         record["ordinal"] *= name.islower()
+        if (dataset, name) == ("twice", "C"):  # Its holders have saved the label again since an adoption.
+            record["ordinal"] = [0, 0, 1, 1]
         rig.etcd.put(label.key, label.value)
     rig.etcd.delete(keys.recent("mixed", add(rig, "mixed", "E")))
     record = rig.etcd.get(keys.batch("mixed", "E"))
@@ -46,6 +49,10 @@ def upgraded(start_module_rig):
 
 def test_batches_of_two_releases_keep_their_order(upgraded):
     assert names(upgraded[0], "mixed") == "aBcDEf"
+
+
+def test_what_an_earlier_adoption_left_in_some_labels_changes_no_order(upgraded):
+    assert names(upgraded[0], "twice") == "aBCD"
 
 
 def test_those_that_tie_are_left_to_be_named_and_so_are_the_later_ones(upgraded):

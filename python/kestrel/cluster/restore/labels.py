@@ -57,7 +57,9 @@ def job_in(label: dict) -> tuple[Result, dict] | None:
 def batch_in(label: dict) -> tuple[str, Batch]:
     """The dataset and the record in a batch's label."""
     ((key, value),) = label["records"].items()
-    return key.split("/")[1], Batch.decode(value)
+    batch = Batch.decode(value)
+    # An ordinal that an adoption gave reaches only some labels, and says nothing beside the others.
+    return key.split("/")[1], replace(batch, ordinal=()) if batch.is_of_earlier_release else batch
 
 
 def of_orphaned_batches(etcd: Etcd, dataset: str) -> list[dict]:
