@@ -12,7 +12,7 @@
 
 Our first fix did give names to the client of etcd, and waited only two seconds. An independent check found three faults that this made: names with a final dot failed the check of certificates, a dead first name server failed `status`, and without a name service the restart of one member took every node down.
 
-**What is left.** The stores' client still looks a name up within each connection, so a dead first name server fails ingests and exports. A lease keeps the addresses with which it began.
+**What is left.** The stores' client had [a fault of its own](dead-name-server-failed-transfers.md). A lease keeps the addresses with which it began.
 
 **Test.** `test_one_host_loses_its_name_and_another_returns_with_a_new_address` in `tests/cluster/host/test_bad_peers.py`.
 

@@ -15,6 +15,7 @@ use tokio::sync::watch;
 
 use super::background::Background;
 use super::connection::Connection;
+use super::resolver::Resolver;
 use super::wire::{self, Command, Put};
 use super::{Credentials, Peer, download};
 use crate::frame::{BLOB_SCHEMA, CHUNK_BYTES, Frame, encode_schema};
@@ -63,6 +64,7 @@ pub struct Client {
 
 struct Pool {
     credentials: Credentials,
+    resolver: Arc<Resolver>,
     connections: Mutex<HashMap<Peer, Connection>>,
     last_failures: Mutex<HashMap<Peer, Instant>>,
     /// When each peer was given up on, and whether as down or only as slow.
@@ -75,7 +77,8 @@ impl Client {
     pub fn new(credentials: Credentials) -> Result<Self> {
         let (connections, last_failures, given_up) = Default::default();
         let runtime = Background::start("store-client", 2)?;
-        let pool = Arc::new(Pool { credentials, connections, last_failures, given_up, runtime });
+        let resolver = Resolver::shared();
+        let pool = Arc::new(Pool { credentials, resolver, connections, last_failures, given_up, runtime });
         Ok(Self { pool, slack: 1, silence: SILENCE_DEFAULT, timeout: None, has_choice: false, accuses: true })
     }
 
@@ -359,6 +362,7 @@ impl Client {
     where
         F: Future<Output = Result<T>>,
     {
+        self.pool.resolver.resolution(&peer.address).first_lookup().await;
         let mut may_retry = true;
         let [silence, timeout] = [self.silence, self.timeout.unwrap_or(Duration::MAX)]
             .map(|limit| limit.saturating_mul(self.slack));
@@ -405,7 +409,8 @@ impl Pool {
     fn connection(&self, peer: &Peer) -> Result<Connection> {
         let mut connections = self.connections.lock().unwrap();
         if !connections.contains_key(peer) {
-            connections.insert(peer.clone(), Connection::new(peer, &self.credentials)?);
+            let resolution = self.resolver.resolution(&peer.address);
+            connections.insert(peer.clone(), Connection::new(peer, resolution, &self.credentials)?);
         }
         Ok(connections[peer].clone())
     }

@@ -15,6 +15,7 @@ use tokio::net::TcpStream;
 use tonic::metadata::{MetadataMap, MetadataValue};
 use tonic::transport::{Certificate, Channel, ClientTlsConfig, Endpoint};
 
+use super::resolver::Resolution;
 use super::wire;
 use crate::{ErrorKind, Result};
 
@@ -58,7 +59,7 @@ pub struct Connection {
 }
 
 impl Connection {
-    pub fn new(peer: &Peer, credentials: &Credentials) -> Result<Self> {
+    pub fn new(peer: &Peer, resolution: Arc<Resolution>, credentials: &Credentials) -> Result<Self> {
         let unusable = |what| ErrorKind::Invalid.because(format_args!("the {what} is malformed"));
         let mut headers = MetadataMap::new();
         for (header, value) in [
@@ -81,10 +82,13 @@ impl Connection {
             // A pong may queue behind much data, so it is no test of life. `silence` is.
             .keep_alive_timeout(Duration::from_secs(300));
         let traffic = Arc::<Traffic>::default();
-        let (address, counted) = (peer.address.clone(), Arc::clone(&traffic));
+        let counted = Arc::clone(&traffic);
         let channel = endpoint.connect_with_connector_lazy(tower::service_fn(move |_| {
-            let (address, traffic) = (address.clone(), Arc::clone(&counted));
-            async move { Counted::new(TcpStream::connect(address).await?, traffic).map(TokioIo::new) }
+            let (resolution, traffic) = (Arc::clone(&resolution), Arc::clone(&counted));
+            async move {
+                let socket = TcpStream::connect(&resolution.addresses().await?[..]).await?;
+                Counted::new(socket, traffic).map(TokioIo::new)
+            }
         }));
         Ok(Self { channel, headers, traffic, made_at: Instant::now() })
     }

@@ -4,6 +4,7 @@ mod background;
 mod client;
 mod connection;
 mod download;
+mod resolver;
 mod server;
 mod service;
 mod upload;
