@@ -44,7 +44,7 @@ It is late only after the time of all its tasks, which are then begun again on d
 The plan has one figure for a task's memory, 1.8 GB, and a worker had 2.6. But on a lone core a part of `search` that waits for its turn holds only the index, which it shares.
 Simply letting it fit starved `price`, which needs the node to itself. So nothing is queued while an earlier task or a redo waits for that node.
 On three real nodes of 600 MiB, with tasks forecast at 366 MiB, 19 of 24 parts were queued, and no worker passed 414 MiB.
-The simulation's check on memory now allows this one pair. `match` has no such queue: its parts are long and worth stealing, and they fetch before their turn.
+The simulation's check on memory had to allow this pair, so the queue was [taken out again](../bugs/two-searches-in-the-memory-of-one.md). `match` never had one: its parts are long and worth stealing, and they fetch before their turn.
 
 ## Wrong guesses
 

@@ -74,6 +74,6 @@ A host that returns with its disk brings the work back.
 
 ## Two parts of a search on one core
 
-The simulation's check of memory lets a second part wait on a node, on the claim that it holds only the shared index. `search` asks for that index before it allocates anything.
+The simulation's check of memory [once let](../bugs/two-searches-in-the-memory-of-one.md) a second part wait on a node, on the claim that it holds only the shared index. `search` asks for that index before it allocates anything.
 `parts_that_share_a_lone_core_decode_their_index_once_and_get_past_it_one_at_a_time`, in `crates/runtime/tests/worker.rs`, now shows that a part waits there.
 A real worker of one core ran eight parts over 600,000 points, two at a time, and its resident memory rose from 385 to 388 MiB. That is weak evidence alone, since pages freed by `index` may have been used again.

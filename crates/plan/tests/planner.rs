@@ -8,7 +8,7 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use kestrel_partition::Plan;
 use kestrel_search::{Index, Kernel, Points, squared_distance};
-use kestrel_task::{Exchange, JobSpec, Stage, TaskError};
+use kestrel_task::{Exchange, JobSpec, PlanSummary, Stage, TaskError};
 use support::{Dice, Planned, Source, cluster_job, plan_job, plan_of};
 
 const DIM: usize = 24;
@@ -326,6 +326,14 @@ fn only_the_disks_of_hosts_that_own_regions_count() {
     let quarter = Some(plan_job(&spec(Some(2), None), &points).summary.chosen.disk_bytes / 4);
     let refusal = support::try_plan_job(&spec(Some(2), quarter), &points).err().expect("it is refused");
     assert!(refusal.to_string().contains("the fullest host needs"), "{refusal}");
+    // Sixteen regions pass the default limit on replication, and the plan says nothing else.
+    let PlanSummary { warning, chosen, .. } = plan_job(&spec(Some(16), quarter), &points).summary;
+    let expected = format!(
+        "the regions that were asked for give a replication of about {:.2}, over the limit of 2. \
+         The answer will be exact all the same.",
+        chosen.replication
+    );
+    assert_eq!(warning, Some(expected));
     let spread = JobSpec { max_replication: Some(3.0), ..spec(Some(16), quarter) };
     assert_eq!(plan_job(&spread, &points).summary.warning, None);
 

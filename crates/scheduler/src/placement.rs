@@ -73,7 +73,6 @@ impl Placement {
         if !running.is_empty() {
             ready().filter(|need| running.contains_key(&need.task)).for_each(|need| step.speculate(need));
         }
-        step.queue_searches(&waiting);
         step.starts
     }
 }
@@ -270,40 +269,6 @@ impl Step<'_> {
                     tasks.remove(at);
                     self.start(&task, node, false);
                 }
-            }
-        }
-    }
-
-    /// Sends an owner the next part of its search at home, though its memory would not hold two tasks. On a lone core, such
-    /// a part holds only the shared index until its turn. Otherwise the core would wait for the coordinator after each part.
-    ///
-    /// Any other task needs the node to itself. So nothing is queued while one that comes first waits for that.
-    fn queue_searches(&mut self, waiting: &[&Need]) {
-        let (job, regions) = (self.job, self.regions);
-        if !job.needs.has_stage(Stage::Search)
-            || job.setup.spec.worker_threads > 1
-            || job.graph.layout().segments > 1
-        {
-            return;
-        }
-        let team = |need: &Need| need.region.map(|region| &regions.teams[region as usize]);
-        let started = BTreeSet::from_iter(self.starts.iter().map(|start| start.need.task.served()));
-        let left = || waiting.iter().filter(|need| !started.contains(&need.task));
-        let stages = job.graph.stages().iter().map(|spec| spec.stage);
-        let checks = Vec::from_iter(stages.filter(|stage| job.graph.is_check(*stage)));
-        let comes_first = |need: &Need| need.is_redo || need.task.stage < Stage::Search;
-        // `None` stands for a task that any node could take.
-        let urgent = left().filter(|need| comes_first(need) && !checks.contains(&need.task.stage));
-        let awaited = BTreeSet::from_iter(urgent.map(|need| team(need)?.owner));
-        for need in left().filter(|need| need.task.stage == Stage::Search && !awaited.contains(&None)) {
-            if let Some(owner) = team(need).filter(|team| team.helpers.is_empty()).and_then(|team| team.owner)
-                && let Slots { attempts: 1, redos: 0, latest: Some(other), .. } = self.slots[owner as usize]
-                && (other.task.stage, other.region) == (Stage::Search, need.region)
-                && job.is_fit(owner)
-                && !awaited.contains(&Some(owner))
-                && !self.fits(need, owner)
-            {
-                self.start(need, owner, false);
             }
         }
     }

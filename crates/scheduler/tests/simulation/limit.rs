@@ -204,8 +204,10 @@ fn a_cut_link_costs_a_job_of_fixed_regions_no_more_than_making_one_again() {
             model.spec.regions = Some(2);
             let mut world = World::lifelike(&model, 1, 0);
             world.fault_round = 2;
+            let report = world.run(&[forever(trouble, node)]).unwrap();
+            assert!(report.replication < 2.0 * PARTED_REPLICATION, "{}", report.replication);
             // The loss of either region passes the limit, and time then comes first.
-            replication_but_for_scouts(&world.run(&[forever(trouble, node)]).unwrap())
+            replication_but_for_scouts(&report)
         };
         let most = Vec::from_iter(cases).into_par_iter().map(replication).reduce(|| 0.0, f64::max);
         assert!(most < 1.6 * PARTED_REPLICATION, "{most}");

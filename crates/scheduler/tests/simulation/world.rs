@@ -8,7 +8,7 @@ use kestrel_scheduler::protocol::{Assignment, AttemptId, Receipt, Unfinished, pa
 use kestrel_scheduler::{
     Action, Event, Failure, History, Member, Meters, Progress, Redundancy, Schedule, Setup, StoredFile,
 };
-use kestrel_task::{FileId, JobSpec, Kind, Pace, Stage, TaskId};
+use kestrel_task::{FileId, JobSpec, Kind, Pace, Stage};
 
 use crate::account::Account;
 use crate::faults::Fault;
@@ -316,18 +316,11 @@ impl<'a> World<'a> {
                 });
             }
             machine => {
-                // A part of the search at home holds only its region's index while it waits for the core.
-                let (task, layout) = (assignment.task, self.model.graph.layout());
-                let searched = |task: TaskId| {
-                    (task.stage == Stage::Search && layout.segments == 1).then(|| task.index / layout.parts)
-                };
-                let only_waits = |other| searched(task).is_some() && searched(task) == searched(other);
-                let mut others = machine
+                let other_task = machine
                     .running
                     .iter()
-                    .filter(|task| task.assignment.stage.is_regional() && task.read.is_ok());
-                let is_shared =
-                    assignment.stage.is_regional() && others.any(|other| !only_waits(other.assignment.task));
+                    .find(|task| task.assignment.stage.is_regional() && task.read.is_ok());
+                let is_shared = assignment.stage.is_regional() && other_task.is_some();
                 assert!(
                     !is_shared || !self.model.is_memory_tight,
                     "{} does not fit on {node}",
