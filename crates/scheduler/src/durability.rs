@@ -29,6 +29,8 @@ pub enum Operation {
     Copy(FileCopy),
     /// Say which of these files it lacks, once the others are fsynced.
     Confirm(NodeId, Vec<FileId>),
+    /// Say which of these scratch files it lacks, since it has lost another.
+    Audit(NodeId, Vec<FileId>),
 }
 
 impl Operation {
@@ -36,7 +38,7 @@ impl Operation {
     pub fn ends(&self) -> (NodeId, NodeId) {
         match self {
             Operation::Copy(copy) => (copy.target, copy.source),
-            Operation::Confirm(node, _) => (*node, *node),
+            Operation::Confirm(node, _) | Operation::Audit(node, _) => (*node, *node),
         }
     }
 
@@ -44,7 +46,7 @@ impl Operation {
     pub fn files(&self) -> &[FileId] {
         match self {
             Operation::Copy(copy) => std::slice::from_ref(&copy.file),
-            Operation::Confirm(_, files) => files,
+            Operation::Confirm(_, files) | Operation::Audit(_, files) => files,
         }
     }
 }
@@ -79,11 +81,16 @@ impl Operations {
         self.running.is_empty()
     }
 
+    /// Whether the node has yet to answer an [`Operation::Audit`].
+    pub fn is_auditing(&self, node: NodeId) -> bool {
+        self.running.values().any(|(each, _)| matches!(each, Operation::Audit(asked, _) if *asked == node))
+    }
+
     /// The copies under way, each with its start.
     pub fn copies(&self) -> impl Iterator<Item = (FileCopy, f64)> {
         self.running.values().filter_map(|(operation, start)| match operation {
             Operation::Copy(copy) => Some((*copy, *start)),
-            Operation::Confirm(..) => None,
+            Operation::Confirm(..) | Operation::Audit(..) => None,
         })
     }
 }

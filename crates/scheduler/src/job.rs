@@ -203,6 +203,13 @@ impl Job {
         }
     }
 
+    /// The files that tasks have written, and that the node holds. Shards are the cluster's to move.
+    pub fn held_files(&self, node: NodeId) -> impl Iterator<Item = FileId> {
+        let kinds = self.graph.kinds().filter(|kind| *kind != Kind::Shard);
+        let files = kinds.flat_map(|kind| self.lineage.files(kind));
+        files.filter(move |(_, file)| file.holders.contains(&node)).map(|(id, _)| id)
+    }
+
     /// The holders of the file that can be read now.
     pub fn readable_holders(&self, id: FileId) -> impl Iterator<Item = NodeId> {
         self.lineage.holders(id).iter().copied().filter(|node| self.nodes.is_readable(*node))

@@ -6,7 +6,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use kestrel_task::{Class, FileId, Input, Kind, TaskId};
+use kestrel_task::{Class, FileId, Input, TaskId};
 
 use crate::budget::{Budget, second_attempt_bytes};
 use crate::cores::Loads;
@@ -64,9 +64,10 @@ impl Notices {
         let mut undecided = new.iter().filter(|(_, notice)| notice.leaves_at.is_some()).count();
         for (node, notice) in new {
             undecided -= usize::from(notice.leaves_at.is_some());
-            let own = tasks_ending_in_time(job, node, 0.0);
-            let files =
-                held_files(job, node).filter(|id| is_needed(job, *id, &own) && is_last(job, *id, node));
+            // The inputs of its running tasks count too, since those are copied if the tasks drag on or are begun again.
+            let files = job
+                .held_files(node)
+                .filter(|id| is_needed(job, *id, &BTreeSet::new()) && is_last(job, *id, node));
             let running = job.attempts.wanted().filter(|attempt| attempt.node == node);
             let unwritten = |need| state_written(job, [need].into_iter()) + second_attempt_bytes(job, need);
             let bytes = scratch_bytes(job, files) + running.map(|each| unwritten(&each.need)).sum::<f64>();
@@ -134,7 +135,7 @@ impl Notices {
 
     /// Stops counting on the node for the files that a node that stays holds too, and returns its others.
     fn forget_spare_copies(&mut self, job: &mut Job, node: NodeId) -> Vec<FileId> {
-        let (last, spare): (Vec<_>, Vec<_>) = held_files(job, node).partition(|id| is_last(job, *id, node));
+        let (last, spare): (Vec<_>, Vec<_>) = job.held_files(node).partition(|id| is_last(job, *id, node));
         let running = BTreeSet::from_iter(job.attempts.wanted().map(|attempt| attempt.need.task));
         let tasks = self.readers.entry(node).or_default();
         // A durable file's readers were told of a second copy.
@@ -229,13 +230,6 @@ fn tasks_ending_in_time(job: &Job, node: NodeId, bytes: f64) -> BTreeSet<TaskId>
     let has_time =
         HAND_OVER_SAFETY_FACTOR * (seconds + job.times.copy_seconds(bytes)) < seconds_of_notice(job, node);
     here().filter(|attempt| has_time && !attempt.is_late()).map(|attempt| attempt.need.task).collect()
-}
-
-/// The files that tasks have written, and that the node holds. Shards are the cluster's to move.
-fn held_files(job: &Job, node: NodeId) -> impl Iterator<Item = FileId> {
-    let kinds = job.graph.kinds().filter(|kind| *kind != Kind::Shard);
-    let files = kinds.flat_map(|kind| job.lineage.files(kind));
-    files.filter(move |(_, file)| file.holders.contains(&node)).map(|(id, _)| id)
 }
 
 /// Whether no other node that stays holds the file.

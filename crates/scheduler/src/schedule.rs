@@ -52,6 +52,8 @@ pub struct Schedule {
     awaiting_plan: Option<(Vec<Receipt>, Listing)>,
     /// The listings that this step has brought. They are matched with the job's files all at once.
     found: Vec<(NodeId, Vec<(String, String)>)>,
+    /// The nodes that have lost a scratch file, and were asked about their others.
+    audited: BTreeSet<NodeId>,
     actions: Vec<Action>,
     is_over: bool,
 }
@@ -74,6 +76,7 @@ impl Schedule {
             planned_at: f64::NEG_INFINITY,
             awaiting_plan: None,
             found: Vec::new(),
+            audited: BTreeSet::new(),
             actions: Vec::new(),
             is_over: false,
         }
@@ -428,20 +431,32 @@ impl Schedule {
                     "the tasks wrote {rows} rows for {points} points; this is a bug"
                 ))),
             },
-            Err(confirmations) => {
-                for each in confirmations {
-                    let named = |id: &FileId| Some((job.path(*id), job.lineage.file(*id)?.checksum.clone()));
-                    let (node, files) = (
-                        job.nodes[each.ends().0].name.clone(),
-                        each.files().iter().filter_map(named).collect(),
-                    );
-                    self.actions.push(Action::Confirm {
-                        operation: self.operations.start(each, job.now),
-                        node,
-                        files,
-                    });
-                }
-            }
+            Err(confirmations) => confirmations.into_iter().for_each(|each| self.confirm(each)),
+        }
+    }
+
+    fn confirm(&mut self, operation: Operation) {
+        let job = &self.job;
+        let named = |id: &FileId| Some((job.path(*id), job.lineage.file(*id)?.checksum.clone()));
+        let node = job.nodes[operation.ends().0].name.clone();
+        let files = operation.files().iter().filter_map(named).collect();
+        self.actions.push(Action::Confirm {
+            operation: self.operations.start(operation, job.now),
+            node,
+            files,
+        });
+    }
+
+    /// Asks a node that has lost a scratch file about its others. To find its losses one failed task at a time would take
+    /// far longer, and to take them all for lost would repeat finished work.
+    ///
+    /// An audit reads no file through. So a node that loses a file after its audit is trusted with none.
+    fn audit(&mut self, node: NodeId) {
+        let scratch = Vec::from_iter(self.job.held_files(node).filter(|id| !id.kind.is_durable()));
+        if !scratch.is_empty() && self.job.nodes[node].is_up && self.audited.insert(node) {
+            self.confirm(Operation::Audit(node, scratch));
+        } else if !self.operations.is_auditing(node) {
+            self.job.lineage.forget(node, |kind| !kind.is_durable());
         }
     }
 
@@ -511,6 +526,9 @@ impl Schedule {
             Event::OperationDone { operation, absent } => self.finish_operation(operation, &absent),
             Event::OperationFailed { operation, unreachable, reason } => {
                 let Some((operation, _)) = self.operations.end(operation) else { return };
+                if let Operation::Audit(node, files) = &operation {
+                    files.iter().for_each(|id| job.lineage.drop_holder(*id, *node));
+                }
                 match operation.ends() {
                     (node, source) if unreachable && node != source => {
                         job.nodes.note_fetch_failure(node, source)
@@ -738,9 +756,8 @@ impl Schedule {
             let holder = self.job.nodes.id(holder);
             if self.job.lineage.holders(*file).contains(&holder) {
                 self.lose_copy(*file, holder);
-                // Finding its other losses one failed task at a time would take far longer.
                 if !file.kind.is_durable() {
-                    self.job.lineage.forget(holder, |kind| !kind.is_durable());
+                    self.audit(holder);
                     self.job.nodes[holder].unhealthy.strike(self.job.now, LOST_FILE_SPELL_SECONDS);
                 }
             }
@@ -911,6 +928,11 @@ impl Schedule {
 
     fn finish_operation(&mut self, id: OperationId, absent: &[String]) {
         let Some((operation, start)) = self.operations.end(id) else { return };
+        if let Operation::Audit(node, files) = operation {
+            let absent = BTreeSet::from_iter(absent);
+            let lost = Vec::from_iter(files.into_iter().filter(|id| absent.contains(&self.job.path(*id))));
+            return lost.into_iter().for_each(|id| self.job.lineage.drop_holder(id, node));
+        }
         let ((node, source), seconds) = (operation.ends(), self.job.now - start);
         let is_copy = matches!(operation, Operation::Copy(_));
         if !is_copy {

@@ -14,6 +14,7 @@ use crate::model::{Dice, Model, PARTED_REPLICATION};
 use crate::parts::connected;
 use crate::record::{Record, Scaling, read_report};
 use crate::replay::Scenario;
+use crate::waste::{few_regions, moments, with_room_for_one_loss};
 use crate::world::World;
 use crate::{check_seeds, forever};
 
@@ -121,9 +122,20 @@ fn a_tenth_of_the_hosts_with_small_regions_cost_at_most_a_quarter_more_time() {
 }
 
 /// A quarter of this job is in tasks that no helper can take, which an heir must run for two regions.
+/// This aim for speed was met only by passing the limit on replication.
 #[test]
+#[should_panic(expected = "cost(NOTICE_SECONDS) < 0.5 * cost(NO_NOTICE)")]
 fn notice_halves_the_cost_of_a_tenth_of_the_hosts_where_helpers_can_do_least() {
-    let model = connected(40, None);
+    assert_notice_halves_the_cost(Some(2.0));
+}
+
+#[test]
+fn notice_halves_the_cost_of_a_tenth_of_the_hosts_without_a_limit() {
+    assert_notice_halves_the_cost(None);
+}
+
+fn assert_notice_halves_the_cost(limit: Option<f64>) {
+    let model = connected(40, limit);
     let cost = |seconds| take_a_tenth(|| World::lifelike(&model, 1, 0), seconds) - 1.0;
     assert!(cost(NOTICE_SECONDS) < 0.5 * cost(NO_NOTICE));
 }
@@ -205,6 +217,24 @@ fn one_host_does_not_break_a_limit_that_has_room_only_for_its_loss() {
             assert!(seconds.is_some() || run_again(&report).is_empty(), "a drain can wait for room");
         }
     }
+}
+
+#[test]
+fn notice_to_the_owner_of_one_of_few_regions_keeps_a_limit_that_has_room_for_its_loss() {
+    let overruns = |(job, model): (usize, Model)| {
+        let model = with_room_for_one_loss(model);
+        let (limit, world) = (model.spec.max_replication.unwrap(), || World::lifelike(&model, 1, 0));
+        let overrun = |(stage, start, host, _): (Stage, f64, usize, usize)| {
+            let leave = |delay: f64| Leave { host, at: start + delay, seconds: Some(NOTICE_SECONDS) };
+            let ends = [0.0, 0.3, 1.0].map(|delay| run(world(), &[leave(delay)], &[]).0.unwrap().replication);
+            ends.iter()
+                .any(|end| *end > limit)
+                .then(|| format!("job {job}, {stage:?}: {ends:.2?} > {limit:.2}"))
+        };
+        moments(&model, &world().run(&[]).unwrap()).into_par_iter().filter_map(overrun).collect::<Vec<_>>()
+    };
+    let overruns: Vec<_> = few_regions().into_par_iter().enumerate().flat_map(overruns).collect();
+    assert!(overruns.is_empty(), "{overruns:#?}");
 }
 
 /// Notice of any length, beside faults. A drained host goes only when it is released, so a single fault beside it must

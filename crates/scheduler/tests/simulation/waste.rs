@@ -1,7 +1,9 @@
 //! A fault that leaves a host's work on its disk must cost no more than the limit has room for.
 
+use std::collections::BTreeSet;
+
 use kestrel_scheduler::metrics::{Ending, Report};
-use kestrel_task::{Kind, Stage};
+use kestrel_task::{FileId, Kind, Stage, TaskId};
 use rayon::prelude::*;
 
 use crate::faults::{Fault, Trouble};
@@ -17,7 +19,7 @@ fn run(model: &Model, faults: &[Fault]) -> Report {
 }
 
 /// Jobs of so few regions that each is a large share of the bytes.
-fn few_regions() -> Vec<Model> {
+pub fn few_regions() -> Vec<Model> {
     let mut models = vec![
         Model::with_parts(0, 4, 8, 1, 8),
         Model::with_parts(0, 7, 14, 3, 4),
@@ -32,7 +34,7 @@ fn few_regions() -> Vec<Model> {
 }
 
 /// Each stage's start in the first region, with the node that runs it, and the owner of the last region.
-fn moments(model: &Model, calm: &Report) -> Vec<(Stage, f64, usize, usize)> {
+pub fn moments(model: &Model, calm: &Report) -> Vec<(Stage, f64, usize, usize)> {
     let done = || calm.timeline.iter().filter(|span| span.ending == Ending::Done);
     let last = done().find(|span| model.graph.region(span.task) == Some(model.regions - 1)).unwrap();
     let stages = model.graph.stages().iter().filter(|spec| spec.is_regional());
@@ -42,7 +44,7 @@ fn moments(model: &Model, calm: &Report) -> Vec<(Stage, f64, usize, usize)> {
 }
 
 /// Gives the job a limit with room for the loss of a host, and for little else.
-fn with_room_for_one_loss(mut model: Model) -> Model {
+pub fn with_room_for_one_loss(mut model: Model) -> Model {
     // A retry that must pass its limit copies nothing that it can do without.
     let forced = |faults: &[Fault]| {
         let mut world = World::lifelike(&model, 1, 0);
@@ -150,4 +152,36 @@ fn a_host_with_broken_links_is_given_no_lost_region_and_gets_no_other_called_unr
     assert!(late.clone().count() > 0 && late.all(|span| span.node != "n0"));
     let mut accused = report.faults.iter().filter(|fault| fault.what.contains("cannot be reached"));
     assert!(accused.all(|fault| fault.node.as_deref() == Some("n0")), "{:?}", report.faults);
+}
+
+/// The job's report if the first copy of this file is lost as soon as it is written.
+fn after_losing(model: &Model, file: FileId) -> Report {
+    let mut is_lost = false;
+    let lose = |world: &mut World| {
+        is_lost = is_lost || world.machines.all.iter_mut().any(|each| each.disk.remove(&file).is_some());
+    };
+    World::lifelike(model, 1, 0).run_with(lose).unwrap()
+}
+
+#[test]
+fn one_lost_file_costs_only_the_task_that_wrote_it() {
+    for mut model in [connected(6, None), Model::with_segments(0, 6, 12, 6, 4, 2), Model::clustered(6, 6)] {
+        model.spec.max_replication = None;
+        let (report, mut done) =
+            (after_losing(&model, FileId { kind: Kind::Points, index: 0 }), BTreeSet::new());
+        let again =
+            report.timeline.iter().filter(|span| span.ending == Ending::Done && !done.insert(span.task));
+        assert_eq!(Vec::from_iter(again.map(|span| span.task)), [TaskId { stage: Stage::Route, index: 0 }]);
+    }
+}
+
+#[test]
+fn no_lost_file_takes_a_job_over_a_limit_that_has_room_for_a_lost_host() {
+    few_regions().into_par_iter().map(with_room_for_one_loss).for_each(|model| {
+        let kinds = model.graph.kinds().filter(|kind| !kind.is_durable());
+        for file in kinds.flat_map(|kind| [0, 1].map(|index| FileId { kind, index })) {
+            let replication = after_losing(&model, file).replication;
+            assert!(Some(replication) < model.spec.max_replication, "{replication} without {file}");
+        }
+    });
 }
