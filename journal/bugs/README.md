@@ -283,6 +283,8 @@ Earlier bugs share two entries: [those that the first fault tests found](first-f
 - [A few outliers left a border without a useful rule](outliers-spoilt-the-rules.md)
 - [A short pause cost more bytes than a death](pause-paid-for-a-region-twice.md)
 - [A power cut cost a job all its work, and its report left bytes out](power-cut-lost-finished-work.md)
+- [One lost scratch file cost all of its node's finished work](one-lost-file-cost-a-node.md)
+- [One host's hand-over took a job over its limit](hand-over-passed-its-estimate.md)
 - [Far outliers were sent to regions that their balls missed](spheres-bounded-nothing.md)
 - [A job that was stopped at its commit did everything again](stop-at-the-commit-lost-all-work.md)
 - [Thousands of regions in one process passed its memory, and were slow](thousands-of-regions.md)
@@ -336,6 +338,7 @@ Earlier bugs share two entries: [those that the first fault tests found](first-f
 - [The port on which etcd is founded could be taken first](founding-port-taken.md)
 - [The promise check's paced gate could starve a process](gate-starved-a-process.md)
 - [Five fault tests had become less strict](fault-tests-less-strict.md)
+- [The check of memory was loosened to let a second search wait on a node](two-searches-in-the-memory-of-one.md)
 - [A test of stealing lost a race with its own second look](stealing-test-looked-twice.md)
 - [Pinned seeds of the simulation no longer reached their bugs](pinned-seeds-drifted.md)
 - [One damaged member of etcd failed a job, although two were well](damaged-member-failed-a-job.md)
@@ -403,6 +406,7 @@ Earlier bugs share two entries: [those that the first fault tests found](first-f
 - [One full host of eight nodes failed a job](label-gave-up-on-one-host.md)
 - [A letter that the locale lacks crashed `outliers`](letter-outside-the-locale.md)
 - [One host whose name was gone stopped every command](lost-name-stopped-the-cluster.md)
+- [A dead first name server failed every ingest and export](dead-name-server-failed-transfers.md)
 - [A member of etcd whose host had a new address never came back](member-with-a-new-address.md)
 - [`etcd replace` could get stuck for good](moves-of-members-got-stuck.md)
 - [A result could not be made again once its oldest batch had expired](no-remake-after-an-expiry.md)
