@@ -32,5 +32,5 @@ We did not measure 1 and 2 apart. Four ideas were weighed and not built.
 
 - Data made of flags is often forecast too high, so it may get fewer regions than it could.
 - A crowd that travels as support for a wide ball is not counted when it must then go whole. One such job of 16 fixed regions ended at 3.20 for 2.85, which was 1.4 standard errors.
-- A few outliers can make routed blocks pack worse than the sample does, by up to 0.13.
+- A few outliers can make routed blocks pack worse than the sample does. [The farthest are now packed apart](../bugs/far-rows-spoilt-the-packing.md).
 - Points rarer than about one in the whole sample go unseen. The margin is measured, and not a proof.

@@ -154,3 +154,14 @@ def test_outliers_leave_the_other_points_their_rule():
     points = np.random.default_rng(0).standard_normal((40_000, 8), np.float32)
     points[::20] *= 500
     assert kestrel.knn(points, regions=2, threads=2).report["copies"] < 1.55
+
+
+def test_a_few_very_far_rows_do_not_spoil_the_packing_of_the_others():
+    points = clusters(np.random.default_rng(0), 30_000)
+    routed = lambda found: found.report["kinds"]["points"]["replicated_bytes"]
+    clean = kestrel.knn(points, regions=12, threads=2)
+    points[1000::3000] *= 1e6
+    spoilt = kestrel.knn(points, regions=12, threads=2)
+    assert routed(spoilt) < 1.03 * routed(clean)
+    assert spoilt.report["replication"] < 1.1 * spoilt.report["forecast_replication"]
+    assert spoilt.report["digest"] == kestrel.knn(points, regions=1, threads=2).report["digest"]

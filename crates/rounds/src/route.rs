@@ -11,6 +11,10 @@ use crate::{Context, ids, repeats};
 
 /// A block is packed in runs of about this many coordinates, so that threads can share a large one.
 const RUN_COORDS: usize = 1 << 18;
+/// A block's *spread* is the offset from its median that seven eighths of its points stay within. So many rows measure it.
+const SPREAD_SAMPLE_ROWS: usize = 32;
+/// Points that lie over this many spreads out are packed in runs of their own.
+const FAR_SPREADS: f32 = 256.0;
 
 /// The `Route` stage.
 pub fn route(context: Context) -> Result<TaskOutput> {
@@ -70,7 +74,24 @@ fn write_runs(points: &Points, rows: &[u32], is_packed: bool) -> Vec<PointRun> {
         ids: write_sorted(&Vec::from_iter(rows.iter().map(|&(id, _)| id))),
         vectors: pack(points.dim, rows.iter().map(|&(_, row)| points.vector(row as usize))),
     };
-    rows.par_chunks(run_rows).map(packed).collect()
+    let mut is_far = far_rows(points, &rows).into_iter();
+    let far = Vec::from_iter(rows.extract_if(.., |_| is_far.next() == Some(true)));
+    rows.par_chunks(run_rows).chain(far.par_chunks(run_rows)).map(packed).collect()
+}
+
+/// Whether each of these `(id, row)` lies far outside most of them. A run is packed on a grid that spans all its points,
+/// so one such point would leave the others in a single cell, where nothing about them can be predicted.
+fn far_rows(points: &Points, rows: &[(u64, u32)]) -> Vec<bool> {
+    let vectors = || rows.iter().map(|&(_, row)| points.vector(row as usize));
+    let mut sample = Vec::from_iter(vectors().step_by(rows.len().div_ceil(SPREAD_SAMPLE_ROWS)));
+    let (middle, high) = (sample.len() / 2, sample.len() * 7 / 8);
+    let median =
+        |axis: usize| sample.select_nth_unstable_by(middle, |a, b| a[axis].total_cmp(&b[axis])).1[axis];
+    let centre = Vec::from_iter((0..points.dim).map(median));
+    let offset = |vector: &[f32]| vector.iter().zip(&centre).map(|(x, c)| (x - c).abs()).fold(0.0, f32::max);
+    let mut offsets = Vec::from_iter(sample.into_iter().map(offset));
+    let offset_max = FAR_SPREADS * *offsets.select_nth_unstable_by(high, f32::total_cmp).1;
+    vectors().map(|vector| offset(vector) > offset_max).collect()
 }
 
 /// All the points that were routed to this task's segment, and the representative of each group of duplicates among them, as `(shard, id)`.
