@@ -283,6 +283,8 @@ Earlier bugs share two entries: [those that the first fault tests found](first-f
 - [A few outliers left a border without a useful rule](outliers-spoilt-the-rules.md)
 - [A short pause cost more bytes than a death](pause-paid-for-a-region-twice.md)
 - [A power cut cost a job all its work, and its report left bytes out](power-cut-lost-finished-work.md)
+- [An uneven power cut threw finished work away](uneven-power-cut-lost-work.md)
+- [A few very far rows took a job well over its forecast](far-rows-spoilt-the-packing.md)
 - [One lost scratch file cost all of its node's finished work](one-lost-file-cost-a-node.md)
 - [One host's hand-over took a job over its limit](hand-over-passed-its-estimate.md)
 - [Far outliers were sent to regions that their balls missed](spheres-bounded-nothing.md)

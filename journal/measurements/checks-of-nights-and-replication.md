@@ -49,10 +49,9 @@ All 147 scripts for losses, wrong answers, hangs, replication and other promises
 
 Independent readers called these less strict:
 
-- `notice_halves_the_cost_of_a_tenth_of_the_hosts_where_helpers_can_do_least` has no limit now, since it relied on passing it. With the limit, the time has a bound of 1.6, and an aim of 1.25 that is expected to fail.
-- The recorded full load's rebuild may take as long as the real one did, where it had two fifths of that. The limit has no room for its helpers.
-- The test of a cut link has a tighter bound, but leaves the scouts' bytes out.
-- A test of disks in the planner has a limit of 3, since fixed regions now warn.
+- `notice_halves_the_cost_of_a_tenth_of_the_hosts_where_helpers_can_do_least` had lost its limit, and the recorded full load's rebuild its bound of two fifths. Both were met only by passing the limit. They are back as they were, and expected to fail.
+- The test of a cut link left the scouts' bytes out. It has its old bound again, on all bytes, beside the tighter one.
+- A test of disks in the planner had a limit of 3, since fixed regions now warn. It also has its old limit again, under which it allows only that warning.
 - Four stories of orphans erase the nodes' notes of a drop, one test of remakes keeps no columns, and the test of an adopted result no longer exports.
 - The short pause and the lost rack are tested only in the simulation and the planner.
 - The model of random nights copies the script's rule for late lists, so it cannot find that rule wrong.

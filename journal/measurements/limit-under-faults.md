@@ -42,6 +42,8 @@ A random search ran 9,600 simulated jobs of 4 to 9 hosts, each with one of 14 fa
 | No host can reach one: twice | 0.09 and 0.10 | State was ordered from it, which counts even if the copy fails, and was then rebuilt. To prefer a rebuild for a node with broken links changed nothing. |
 | A slow node | Under 0.01 | An `index` that was cancelled and begun again. |
 
+The first row predates [the fix for lost files](../bugs/one-lost-file-cost-a-node.md), and the search was not repeated.
+
 We tried giving up the state that a task writes on a node which no longer holds its inputs. That mended two of the first four, and passed every simulated test.
 On a real cluster with a broken link it then ran one `measure` 936 times, and the job never ended. Probably a real task need not read every input, as a simulated one does, and so seemed to have lost one. We took it out again.
 
@@ -62,6 +64,11 @@ The second loss here is the host that has just rebuilt the first one's region. T
 So the usual plan cannot fit three rebuilds, but a plan on half of the hosts did fit this case. We did not make that the default: every job on a small cluster would leave half of its hosts idle, and a third loss would pass the limit all the same.
 A lower `--max-replication` buys that room.
 
+## Waiting for a host
+
+A host that is silent may be dead, or about to return with its work. Where the limit has no room to do that work again, a job that gives up after any time `T` passes the limit if the host returns just after `T`, and a job that never gives up hangs if it is dead.
+So no rule keeps both the limit and the promise not to wait for the dead. The job waits 20 s, and only where it has no room.
+
 ## A job that starts afresh
 
 After an upgrade to another format of tasks, or a restore, no file of the first run may be read. Every point must then be routed again, which is 0.6 to 0.8 in the jobs here even with one region.
@@ -69,7 +76,9 @@ So no plan keeps the limit once the first run has spent over 1.2 to 1.4. Below t
 
 ## A stopped job's work on a host that leaves
 
-Notice and `drain` do not hand it over. We left that so, and did not measure it: a hand-over copies up to four times the host's share of the input, and making the files again about twice. The plan has room for the latter, for one host.
+Notice and `drain` do not hand it over. Only a running job's schedule knows which files are still needed, and can count their copies.
+We weighed copying the host's whole folder, and did not build it. On four nodes, in a job of `ledger` that was cancelled in `merge`, each node's scratch was 0.86 to 0.93 of the input. Copying it would pass the limit.
+Making the files again costs what a lost host does, and the plan has room for one of those.
 A host that returns with its disk brings the work back.
 
 ## Two parts of a search on one core

@@ -5,6 +5,7 @@ import signal
 from pathlib import Path
 
 import numpy as np
+from kestrel.cluster.jobs.staffing import may_hold_work
 
 from tests.cluster.conftest import Rig
 from tests.faults.cluster import ails
@@ -64,3 +65,8 @@ def test_a_worker_that_is_killed_as_it_indexes_does_not_fetch_its_points_again(s
         held.unlink()
         points = rig.client.run("cards", job, **options).report["kinds"]["points"]
         assert 0.95 * points["written_bytes"] < points["read_bytes"] <= points["written_bytes"]
+
+
+def test_after_a_power_cut_a_job_awaits_the_hosts_that_it_lost_first():
+    progress = {"lost": ["first"], "left": ["preempted"], "never_had": ["retired"]}
+    assert may_hold_work(["first", "last", "preempted", "retired"], progress) == {"first", "last"}

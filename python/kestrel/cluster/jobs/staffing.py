@@ -3,7 +3,8 @@
 from __future__ import annotations
 
 import time
-from collections.abc import Callable, Collection
+from collections.abc import Callable, Collection, Mapping
+from typing import Any
 
 from kestrel import _native
 from kestrel.cluster.context import Context
@@ -58,10 +59,15 @@ def wait_for_rejoining(detector: FailureDetector, workers: int) -> None:
         time.sleep(0.01)
 
 
+def may_hold_work(nodes: Collection[str], progress: Mapping[str, Any]) -> set[str]:
+    """Those that the job has lost are among them, since a power cut takes some hosts before the others."""
+    return set(nodes).difference(progress.get("left", ()), progress.get("never_had", ()))
+
+
 def wait_for_disks(
     context: Context, detector: FailureDetector, progress: Entry, is_over: Callable[[], bool]
 ) -> None:
-    """Waits for the nodes that the job had at its last `progress`, if this node has restarted since.
+    """Waits for the nodes that may hold the job's work, if this node has restarted since its last `progress`.
 
     Machines do not boot in step, and a coordinator reads the receipts only once. A lease can outlast its machine, so only
     a node that answers counts.
@@ -69,8 +75,7 @@ def wait_for_disks(
     own = context.etcd.get(NODES + context.node.name, fast=True)
     if not own or own.created < progress.modified:
         return
-    gone = {name for how in ("lost", "left", "never_had") for name in progress.value.get(how, ())}
-    had = {node.name for node in context.config.nodes.values() if gone.isdisjoint((node.name, node.host))}
+    had = may_hold_work(context.config.nodes, progress.value)
     lull, last_return = min(_RETURN_LULL_SECONDS, context.config.settings.stall_seconds / 2), time.monotonic()
     while had and time.monotonic() - last_return < lull and not is_over():
         peers = [live.member.peer for name, live in detector.live_nodes().items() if name in had]
