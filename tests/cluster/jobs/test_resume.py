@@ -117,17 +117,20 @@ def test_tasks_that_are_cancelled_as_they_compute_do_not_fetch_their_points_agai
 
 
 def test_a_job_that_failed_goes_on_unless_its_retry_got_no_further(rig):
-    def fail(job: str) -> str:
-        rig.arm("task.balance.start", "always enospc")
+    def fail(job: str, stage: str) -> str:
+        rig.arm(f"task.{stage}.start", "always enospc")
         with pytest.raises(errors.JobFailedError, match="cannot store"):
             rig.client.run("cloud", job, **OPTIONS)
         release(rig)
         return records.find(rig.etcd, job).folder
 
-    fail("once")
+    fail("once", "balance")
     assert "route" not in stages_after_resuming(finish(rig, "once", afresh=True))
-    folder = fail("twice")
-    assert fail("twice") == folder
+    # No task runs beside `plan`, so the first run leaves none that the second could finish.
+    folder = fail("twice", "plan")
+    assert rig.etcd.get(keys.suspended(folder)) and folder in rig.folders_on_disks()
+    assert fail("twice", "plan") == folder
+    assert not rig.etcd.get(keys.writing(folder)), records.history(rig.etcd, "twice")
     rig.until(lambda: folder not in rig.folders_on_disks())
     assert "cpu_seconds_resumed" not in finish(rig, "twice")
 
