@@ -16,6 +16,7 @@ from kestrel import errors
 from kestrel.core.system import thread_times
 from kestrel.ray.stalls import is_starved
 
+from tests.known.marks import known_but_not_run
 from tests.ports import free_port
 
 from .faults import require_nothing_held
@@ -162,11 +163,12 @@ sys.exit(cli.main(sys.argv[1:]))
 """
 
 
+def called(sandbox, name: str) -> list[int]:
+    return [pid for pid in sandbox.head.processes() if Path(f"/proc/{pid}/comm").read_text() == f"{name}\n"]
+
+
 def kill_the_head(sandbox):
-    servers = [
-        pid for pid in sandbox.head.processes() if Path(f"/proc/{pid}/comm").read_text() == "gcs_server\n"
-    ]
-    send(servers, signal.SIGKILL)
+    send(called(sandbox, "gcs_server"), signal.SIGKILL)
 
 
 def test_a_head_that_is_lost_while_the_job_waits_for_workers_ends_it(job, tmp_path):
@@ -215,3 +217,25 @@ def test_a_lost_head_ends_the_job_and_leaves_nothing(job, tmp_path):
         done = finish(driver, check=False)
     assert done.returncode == errors.UnavailableError.exit_code and "Ray's head" in done.stderr, done.stderr
     assert not (tmp_path / "out").exists()
+
+
+IN_TWO_THREADS = """import sys, kestrel
+from concurrent.futures import ThreadPoolExecutor
+
+with ThreadPoolExecutor() as pool:
+    list(pool.map(lambda out: kestrel.knn_on_ray(sys.argv[1], out, workers=1), sys.argv[2:]))
+"""
+
+
+def test_two_threads_each_run_their_job_without_a_connection_of_the_callers(sandbox, job, tmp_path):
+    outputs = [tmp_path / "one", tmp_path / "other"]
+    sandbox.run(job[1], *outputs, program=[sys.executable, "-c", IN_TWO_THREADS])
+    assert all((output / "_report.json").exists() for output in outputs)
+
+
+@known_but_not_run("Ray ends the process from within ray.init")
+def test_a_driver_whose_own_node_is_paused_says_that_it_cannot_connect(job, tmp_path):
+    with Sandbox(tmp_path / "doomed", nodes=0) as sandbox:
+        send(called(sandbox, "raylet"), signal.SIGSTOP)
+        done = sandbox.run(*job, "--wait", "1s", check=False)
+    require_one_line(done, errors.UnavailableError.exit_code, "cannot connect to Ray")

@@ -50,6 +50,7 @@ def knn_on_ray(
         A new folder, which every node can write.
     address : str
         The head of the Ray cluster. It is ignored if this process has called `ray.init`.
+        Only then do jobs in several threads run side by side; otherwise they take turns.
     queries : URL or path, or a list of them, optional
         Find neighbours among the points for these rows instead.
     metric, id_column, vector_column, round_float64, keep, scores, regions
@@ -58,7 +59,7 @@ def knn_on_ray(
         The limit on the bytes that tasks exchange, over the input's size. A plan with `regions` may pass it.
     workers, threads, memory : optional
         How many actors to ask for, and the CPUs and bytes (or a size such as "4GiB") that each reserves.
-        By default the job takes what is free.
+        By default the job takes what is free, and asks an autoscaler for a CPU for each million points.
     wait_seconds : float
         How long to wait for the head and those workers, later for any progress at all, and at the end for the next upload.
     scratch : str, optional

@@ -32,6 +32,9 @@ _PAUSE_SECONDS = 1.0
 #: How an HTTP/2 client opens, and the type of the frame with which a server answers.
 _GREETING, _SETTINGS = b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n\0\0\0\4\0\0\0\0\0", b"\4"
 
+#: A process has one connection to Ray, so jobs that make and end their own take turns.
+_own_connection = threading.RLock()
+
 Answer = TypeVar("Answer")
 
 
@@ -99,7 +102,10 @@ def connected(address: str, wait_seconds: float) -> Iterator[Head]:
             "`ray job submit`, with `auto` or the head's HOST:PORT for an address"
         )
     with contextlib.ExitStack() as stack:
-        if not ray.is_initialized():
+        stack.enter_context(_own_connection)
+        if ray.is_initialized():
+            stack.close()  # It is the caller's, which jobs may share.
+        else:
             _connect(address, wait_seconds)
             stack.callback(_disconnect)
         yield stack.enter_context(contextlib.closing(Head(ray.get_runtime_context().gcs_address)))
