@@ -6,6 +6,7 @@ import contextlib
 import dataclasses
 import hashlib
 import json
+import math
 import os
 import secrets
 import time
@@ -24,7 +25,7 @@ from kestrel.io.source import Reading, remark_on_numbering
 from kestrel.ray.actor import Credential, Stored, WorkerConfig
 from kestrel.ray.head import Head, connected
 from kestrel.ray.keeper import Keeper
-from kestrel.ray.pool import Pool, Resources, Shape, worker_name
+from kestrel.ray.pool import ABSENCE_SECONDS_MAX, Pool, Resources, Shape, worker_name
 from kestrel.ray.stalls import Stalls
 from kestrel.ray.uploads import join_kept, upload_results
 from kestrel.runtime.driver import (
@@ -192,13 +193,6 @@ def _is_early(progress: dict, shards: int) -> bool:
     return max(routed, progress["replication"]) <= _REPLICATION_WASTED_MAX
 
 
-def _await_actors(detector: FailureDetector, head: Head) -> None:
-    """A new detector finds the actors a moment after their stores. Without them, running attempts would be begun again."""
-    while not all(node.actor for node in detector.live_nodes().values()):
-        head.require()
-        time.sleep(0.01)
-
-
 class _Driver(Driver):
     """Adds to `loaded` each shard and digest that comes with a receipt."""
 
@@ -314,7 +308,7 @@ class _Run:
             driver = _Driver(self.loaded, detector, setup | first_attempt, seconds, excluded, record)
             if setback:
                 driver.tell("fault", {"time": seconds, "node": None, "what": setback})
-                _await_actors(detector, self.head)
+                self._await_workers(pool, detector)
                 driver.inherit()
             files = self._drive(driver, detector, pool, setup["spec"]["workers"])
             setup["history"] = json.loads(driver.schedule.progress())["history"]
@@ -336,6 +330,20 @@ class _Run:
                 self._reread_input(pool, detector)
                 return driver.report(first_turn), stored
         raise JobFailedError(f"workers were lost {_TURNS_MAX} times as they stored the result; run it again")
+
+    def _await_workers(self, pool: Pool, detector: FailureDetector) -> None:
+        """A new schedule reads the receipts only once, and repeats the work of any worker that does not answer then."""
+
+        def is_any_awaited() -> bool:
+            # If most are silent, the fault is likely to be here, and nearly all work would be repeated.
+            patience = math.inf if detector.seconds_cut_off() else ABSENCE_SECONDS_MAX
+            given_up = detector.missed_for(min(patience, self.resources.wait_seconds / 3))
+            ready = [name for name, node in detector.live_nodes().items() if node.actor]
+            return bool(pool.members().keys() - (pool.current().keys() & ready) - set(given_up))
+
+        while is_any_awaited():
+            self.head.require()
+            time.sleep(0.01)
 
     def _reread_input(self, pool: Pool, detector: FailureDetector) -> None:
         """Has the workers read their shards again, and takes in the digests of those that answer."""

@@ -17,6 +17,7 @@ from typing import NamedTuple
 
 import ray
 from ray.actor import ActorHandle
+from ray.exceptions import ActorUnavailableError
 
 from kestrel.core import units
 from kestrel.core.background import keep_running
@@ -45,6 +46,9 @@ _STRAGGLER_SECONDS = 20.0
 _START_SECONDS = 8.0
 #: The pause before replacing a worker that never came up, since its node may fail the next one too.
 _RETRY_SECONDS = 2.0
+#: How long a worker that is out of reach, but not known to be dead, may take to come back with its files.
+ABSENCE_SECONDS_MAX = 20.0
+_CALL_AGAIN_SECONDS = 0.2
 
 
 class Shape(NamedTuple):
@@ -115,6 +119,8 @@ class Pool:
         self._actors: dict[str, ActorHandle] = {}
         self._members: dict[str, Member] = {}
         self._disks_free: dict[str, int] = {}
+        #: The members to which Ray has lost its connection, each with the time at which it is given up.
+        self._unreachable: dict[str, float] = {}
         #: Why a worker could not start, if the others are likely to fare no better.
         self._refusal: KestrelError | None = None
         self._on_change: Callable[[], None] = lambda: None
@@ -136,9 +142,10 @@ class Pool:
         return self._members
 
     def current(self) -> dict[str, tuple[Member, ActorHandle]]:
-        """The same, each with its actor."""
+        """Those of them that Ray can reach, each with its actor."""
         members, actors = self._members, self._actors.copy()
-        return {name: (member, actors[name]) for name, member in members.items() if name in actors}
+        reached = actors.keys() - self._unreachable.copy()
+        return {name: (member, actors[name]) for name, member in members.items() if name in reached}
 
     def watch(self, on_change: Callable[[], None]) -> Pool:
         """Has `on_change` called, from another thread, after each change of `members`."""
@@ -220,6 +227,11 @@ class Pool:
     def _when_done(self, call: ray.ObjectRef, handle: Callable[[str, Future], None], name: str) -> None:
         call.future().add_done_callback(lambda reply: self._inbox.put(lambda: handle(name, reply)))
 
+    def _later(self, seconds: float, work: Callable[[], None]) -> None:
+        timer = threading.Timer(seconds, self._inbox.put, [work])
+        timer.daemon = True
+        timer.start()
+
     def _launch(self) -> None:
         """Asks for as many as are missing. One whose node has notice counts as gone."""
         shape, leaving = self._shape, sum(member.notice_seconds > 0 for member in self._members.values())
@@ -238,9 +250,7 @@ class Pool:
             log.warning("%s did not start: %s", name, error)
             self._refusal = _refusal(error) or self._refusal
             ray.kill(self._actors.pop(name))
-            retry = threading.Timer(_RETRY_SECONDS, self._inbox.put, [self._launch])
-            retry.daemon = True
-            retry.start()
+            self._later(_RETRY_SECONDS, self._launch)
             return
         place = reply.result()
         self._disks_free[name] = place.pop("disk_free_bytes")
@@ -250,15 +260,44 @@ class Pool:
             name, **place, **sizes, config="", incarnation=1, worker=name, worker_pid=place["pid"]
         )
         self._members = self._members | {name: member}
-        self._on_change()
-        self._when_done(self._actors[name].live.remote(), self._on_death, name)
+        self._watch(name)
 
-    def _on_death(self, name: str, reply: Future) -> None:
+    def _watch(self, name: str) -> None:
+        self._unreachable.pop(name, None)
+        self._on_change()
+        self._when_done(self._actors[name].live.remote(), self._on_news, name)
+
+    def _on_news(self, name: str, reply: Future) -> None:
+        """A broken connection is no death, so the worker is called until it answers, Ray knows more, or its time is up."""
+
+        def call_again() -> None:
+            if name in self._members:
+                self._when_done(self._actors[name].meters.remote(), self._on_news, name)
+
+        def give_up() -> None:
+            if self._unreachable.get(name, math.inf) <= time.monotonic():
+                self._lose(name, error)
+
+        if name not in self._members:
+            return
+        if not (error := reply.exception()):
+            self._watch(name)
+        elif isinstance(error, ActorUnavailableError):
+            if name not in self._unreachable:
+                self._unreachable[name] = time.monotonic() + ABSENCE_SECONDS_MAX
+                self._later(ABSENCE_SECONDS_MAX, give_up)
+                self._on_change()
+            self._later(_CALL_AGAIN_SECONDS, call_again)
+        else:
+            self._lose(name, error)
+
+    def _lose(self, name: str, error: BaseException | None) -> None:
         if not (is_replaced := self._members[name].notice_seconds > 0):
-            log.warning("%s was lost: %s", name, reply.exception())
+            log.warning("%s was lost: %s", name, error)
         self._members = {other: member for other, member in self._members.items() if other != name}
         # An actor that Ray merely cannot reach must not keep its reservation.
         ray.kill(self._actors.pop(name))
+        self._unreachable.pop(name, None)
         self._on_change()
         if not is_replaced:
             self._launch()
