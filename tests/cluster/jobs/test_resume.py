@@ -129,6 +129,9 @@ def test_a_job_that_failed_goes_on_unless_its_retry_got_no_further(rig):
     # No task runs beside `plan`, so the first run leaves none that the second could finish.
     folder = fail("twice", "plan")
     assert rig.etcd.get(keys.suspended(folder)) and folder in rig.folders_on_disks()
+    # A job can fail before its last progress has been published.
+    progress = rig.etcd.get(records.PROGRESS + "twice")
+    rig.etcd.put(progress.key, progress.value | {"history": progress.value["history"] | {"tasks_done": 1}})
     assert fail("twice", "plan") == folder
     assert not rig.etcd.get(keys.writing(folder)), records.history(rig.etcd, "twice")
     rig.until(lambda: folder not in rig.folders_on_disks())

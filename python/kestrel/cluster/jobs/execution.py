@@ -170,7 +170,9 @@ class Execution:
                 with contextlib.suppress(KestrelError):
                     reason += repeats().listed()
         tasks_done = json.loads(driver.schedule.progress())["history"]["tasks_done"]
-        self.fail(job, reason, suspends=resumption.survives(job, failure, tasks_done))
+        suspends = resumption.survives(job, failure, tasks_done)
+        # The progress that was last published may be behind.
+        self.fail(replace(job, tasks_resumed=tasks_done), reason, suspends=suspends)
 
     def _has_new_priority(self, job: Job) -> bool:
         """Whether that is what ended the last turn, so that no coordinator was lost."""

@@ -40,7 +40,7 @@ def requeued(etcd: Etcd, stopped: Job) -> tuple[Job, list[Clause]]:
         barren_turns=0,
         keeps_place=False,
         resumed_after=stopped.revision,
-        tasks_resumed=history.get("tasks_done", 0),
+        tasks_resumed=max(stopped.tasks_resumed, history.get("tasks_done", 0)),
     )
     writes: list[Clause] = [Put(PROGRESS + job.id, progress | _CALM | {"history": history})] if entry else []
     return job, [job.put(), *writes]
