@@ -412,6 +412,22 @@ def with_report(command: list[str], change) -> list[str]:
     return command
 
 
+@pytest.mark.parametrize(
+    "claim",
+    [
+        {"dim": 1000},
+        {"id_type": "int8"},
+        pytest.param(
+            {"duplicate_groups": [{"id": 0, "points": 1000, "k_distance": 0.0}]},
+            marks=known("verify does not count groups"),
+        ),
+    ],
+)
+def test_a_false_claim_of_the_report_is_caught(scored, tmp_path, claim):
+    command = with_report(rewritten(scored, tmp_path / "out"), lambda report: report.update(claim))
+    assert cli.main(command) == WrongResultError.exit_code
+
+
 def lose_groups(report: dict) -> None:
     del report["duplicate_groups"]
 

@@ -299,6 +299,7 @@ def check_folder(
         except WrongResultError as other:
             also = f"; if the input was rounded to float32, {other}" * (str(other) != str(fault))
             raise WrongResultError(f"{fault}{also}") from None
+    _check_description(report, points, results)
     if names := _kept_sources(rows, columns[0], _other_columns(out), report):
         types = [report["kept"].get(name, "") for name in names] if report.get("kept") else []
         given = [_KeptValues(piece, list(names.values()), types) for piece in rows]
@@ -463,6 +464,18 @@ def _check_id_types(points: list[Piece], results: list[Piece], has_report: bool)
     listed = {item_type(_schema(path).field("neighbors").type) for path in paths}
     if others := listed - given - {pa.null()}:
         raise WrongResultError(f"the ids are {given.pop()} in the input, but {others.pop()} in the lists")
+
+
+def _check_description(report: dict, points: list[Piece], results: list[Piece]) -> None:
+    """For a result whose lists are right, so that one row speaks for all."""
+    batches = (batch for piece in points if piece.rows for batch in piece.batches() if batch.num_rows)
+    facts = {
+        "dim": next((sum(part.shape[1] for part in _values(batch)) for batch in batches), None),
+        "id_type": next((str(piece.id_type) for piece in results if piece.rows and piece.id_type), None),
+    }
+    for name, fact in facts.items():
+        if fact and report.get(name, fact) != fact:
+            raise WrongResultError(f"the {name} is {fact}, but the report says {report[name]}")
 
 
 def _has_top_bit(piece: _RowGroups, column: int, is_signed: bool) -> bool:
