@@ -16,6 +16,8 @@ from kestrel.errors import WrongResultError
 from kestrel.verify import check, shuffle
 from kestrel.verify.folders import check_folder
 
+from tests.known.marks import known
+
 K = 5
 
 

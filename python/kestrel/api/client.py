@@ -73,14 +73,14 @@ class Client:
         max_rejects: int = REJECTS_DEFAULT,
         by_position: bool = False,
     ) -> Batch | None:
-        """Adds points, given as to `kestrel.knn`, and returns once they are stored on two hosts.
+        """Adds points, given as to `kestrel.knn`, and returns once all their copies are stored.
 
         A batch is known by its contents, so the same points are never added twice. Ids must be
         distinct across the whole dataset: give `ids` with every matrix but the first. All batches of a
         dataset have one `metric`, which its jobs use, and one kind of id, and `keep` the same columns.
         `by_position` confirms that the dataset's batches without names have this one's features, in its order.
 
-        With `reject_to`, up to `max_rejects` bad rows of Parquet files are listed in that file and left out, with a warning.
+        With `reject_to`, up to `max_rejects` bad rows of files with ids or keys are listed in that file and left out, with a warning.
         Files that hold no rows add no batch: this then warns, and returns None, or raises `ConflictError` if `batch` exists.
         """
         options = {"id_column": id_column, "vector_column": vector_column, "round_float64": round_float64}

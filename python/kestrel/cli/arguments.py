@@ -64,7 +64,7 @@ def add_input_options(parser: argparse.ArgumentParser) -> None:
         "--id-column",
         default="id",
         metavar="NAME",
-        help="Parquet column of ids, or none to number the rows (default: %(default)s)",
+        help="the column of ids, or none to number the rows (default: %(default)s)",
     )
     add(
         "--vector-column",

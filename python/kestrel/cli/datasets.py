@@ -16,12 +16,12 @@ def register(commands) -> None:
         "ingest",
         _ingest,
         "add points to a dataset; exit 0 is the acknowledgement",
-        "Checks the input, and stores it on two hosts as one batch. A batch is known by its contents, so "
+        "Checks the input, and stores it as one batch, on as many hosts as the cluster keeps copies. A batch is known by its contents, so "
         "the same command can be run again after any failure, and never adds its points twice.",
     )
     parser.add_argument("dataset", metavar="DATASET")
     parser.add_argument(
-        "paths", nargs="+", metavar="PATH", help="Parquet or .npy files, folders, or s3:// URLs"
+        "paths", nargs="+", metavar="PATH", help="files, folders, globs or tables, as for `knn`"
     )
     parser.add_argument(
         "--batch", metavar="NAME", help="what `drop` will call it (default: from its contents)"
@@ -40,7 +40,11 @@ def register(commands) -> None:
         action="store_true",
         help="confirm that the dataset's batches without names have these features, in this order",
     )
-    add("--reject-to", metavar="FILE", help="leave bad rows out, and list them here as CSV, or in a .parquet")
+    add(
+        "--reject-to",
+        metavar="FILE",
+        help="leave bad rows out, and list them here as CSV, or in a .parquet; it needs ids or keys",
+    )
     add("--max-rejects", type=int, metavar="N", help="refuse the input if more rows are bad (default: 100)")
     parser.add_argument("--json", action="store_true")
     shared.add_metric_option(parser, "of all the dataset's jobs; the same for each of its batches")

@@ -54,7 +54,12 @@ def register(commands) -> None:
         "on Ray", "--threads and --memory are then each worker's, and by default suit the cluster's nodes."
     ).add_argument
     add("--ray", metavar="auto|ADDRESS", help="run on this Ray cluster, whose nodes all reach INPUT and OUT")
-    add("--workers", type=int, metavar="N", help="wait for this many (default: as many as fit now)")
+    add(
+        "--workers",
+        type=int,
+        metavar="N",
+        help="wait for this many (default: those that fit, and an autoscaler is asked for more)",
+    )
     add(
         "--wait",
         type=shared.duration,
