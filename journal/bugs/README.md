@@ -271,6 +271,7 @@ Earlier bugs share two entries: [those that the first fault tests found](first-f
 - [One killed worker could multiply replication, with no file lost](tasks-left-their-state.md)
 - [On fewer than 20 hosts, the plan kept too little room for the loss of one](too-little-room-for-a-host.md)
 - [Small regions crowded on some hosts, so losing one cost more than the plan had room for](small-regions-crowded-on-a-host.md)
+- [A blip of the network repeated a whole job on Ray](blip-repeated-a-job-on-ray.md)
 - [Past 1,536 regions, most got no points](many-regions-left-empty.md)
 - [One probe could cut every region into segments](one-probe-made-segments.md)
 - [Points that tied on a cut all went to one segment](uneven-segments.md)
@@ -307,6 +308,9 @@ Earlier bugs share two entries: [those that the first fault tests found](first-f
 - [An empty marker kept a result in a bucket from being mended](marker-stopped-the-mending.md)
 - [A short outage, or a setting, was blamed on a Delta table](outage-blamed-a-table.md)
 - [A job on Ray waited for ever, or was ended by Ray](ray-calls-without-a-deadline.md)
+- [Of two jobs in one process, the first shut Ray down under the other](two-jobs-shared-one-ray.md)
+- [The driver does not outlive its own raylet](drivers-own-raylet.md)
+- [A retry that had finished nothing could seem to have got further](retry-seemed-to-get-further.md)
 - [A remake ignored its priority, and its commit told readers that the result was deleted](remake-was-a-job-apart.md)
 - [The report of a job that had scouts crashed, and failed the night](report-of-a-job-with-scouts.md)
 - [Restores in the same second waited for each other](restores-in-one-second.md)

@@ -48,5 +48,7 @@ These are in order of time. The first five ran `cards`, with the earlier exchang
 | [verdicts-by-promise](verdicts-by-promise.md) | What evidence stands behind each verdict, and does the check catch planted bugs? | The counts for each of 73 promises. All fourteen planted bugs were caught. | For the commits that it names. |
 | [second-reading-of-cones](second-reading-of-cones.md) | Why had two jobs of one seed other digests? | Their processors made other inputs. No lost neighbour was found, and two weakened tests were mended. | For the commits that it names. |
 | [reading-as-a-new-user](reading-as-a-new-user.md) | Can a model that has only the manual run three nights? | Yes. It was stopped once, by hosts on loopback addresses that needed `--name`. | For the manual of that day. |
+| [exceptions-in-the-documents](exceptions-in-the-documents.md) | Where did the documents promise less, or disagree? | 39 places, each mended, unavoidable or open. | Yes. |
+| [checks-of-every-promise](checks-of-every-promise.md) | Do all the promises hold after the fixes? | Five checks, their finds, and the leads that are left. | For the commits that it names. |
 | [checks-of-losses-and-answers](checks-of-losses-and-answers.md) | Do the fixes for losses and wrong answers hold, and what did they cost? | Nine checks, their finds, and the leads that are left. | For the commits that it names. |
 | [checks-of-nights-and-replication](checks-of-nights-and-replication.md) | Do the fixes for stopped nights and replication hold, and what did they cost? | Eight checks, their finds, and the leads that are left. | For the commits that it names. |

@@ -29,6 +29,31 @@ It ran on 16 cores of an idle AMD EPYC, with etcd 3.4, eight nodes of one core, 
 
 On the other 16 cores, 29,000 batches were written straight to the disks and the catalog. Then 1,000 ingests took 95 s, and etcd sent 274 MB.
 
-**No job has been seen to end at 12,000 or 30,000 batches.** Both runs were cut off in `run` by a time limit, after roughly 170 s and 480 s. So the later steps are not measured at those sizes.
+Both runs were cut off in `run` by a time limit, after roughly 170 s and 480 s.
 The job at 12,000 has 14.5 times as many batches with a repeat, so linear growth would give about 175 s, but that is no proof of it.
 In two profiles at 4,619 batches, the coordinator was fetching each affected batch's files, and a node was listing its own folders.
+
+## A whole night at 12,000 batches
+
+The same script, with its defaults, ran once on `01c6a606`. It shared 32 cores with other work, at a load of 50 to 150, so its times are rough. Every answer was right.
+Each cell has the figure at 1,200 batches, and then at 12,000.
+
+| Step | Seconds | Clients' CPU | Nodes' CPU | Client MB | Node MB |
+|---|---|---|---|---|---|
+| ingests | 20.8, 44.6 | 32.1, 31.3 | 23.5, 65.2 | 177, 175 | 157, 244 |
+| batches | 0.3, 1.4 | 0.3, 1.3 | 0.2, 4.0 | 82, 186 | 157, 244 |
+| run | 29.0, 496.8 | 0.4, 2.7 | 32.4, 873.9 | 83, 186 | 408, 554 |
+| run again | 2.4, 6.1 | 2.3, 16.2 | 1.6, 16.6 | 149, 231 | 345, 497 |
+| verify | 6.0, 63.0 | 0.6, 1.2 | 11.0, 175.7 | 102, 186 | 375, 509 |
+| outliers | 2.9, 3.8 | 3.4, 4.0 | 1.2, 7.3 | 229, 242 | 360, 434 |
+| report | 2.9, 5.1 | 2.9, 5.4 | 1.2, 9.4 | 211, 299 | 360, 434 |
+| status | 0.4, 1.5 | 0.3, 0.8 | 0.3, 5.7 | 85, 186 | 360, 434 |
+| exports | 4.9, 24.8 | 15.6, 100.0 | 2.0, 35.7 | 194, 362 | 360, 434 |
+| start restored | 3.4, 7.5 | 0.5, 0.7 | 7.5, 20.3 | 151, 210 | 157, 243 |
+| list orphans | 1.1, 0.8 | 0.5, 0.5 | 1.8, 7.9 | 151, 210 | 186, 272 |
+| refused run | 1.5, 1.4 | 0.8, 0.7 | 0.9, 5.9 | 151, 210 | 190, 246 |
+| adopt | 17.6, 25.9 | 7.1, 8.6 | 15.5, 53.8 | 151, 210 | 181, 269 |
+| expire | 0.8, 2.9 | 0.5, 2.2 | 0.5, 5.9 | 171, 289 | 244, 295 |
+| delete, collect | 6.2, 14.6 | 0.6, 1.0 | 5.4, 25.5 | 171, 289 | 244, 298 |
+
+Only `run` grew clearly more than tenfold in time: 17 times, for 14.5 times as many batches with a repeat. The nodes' CPU includes their maintenance, which passes over every folder every two seconds. No night has run at 30,000.

@@ -2,6 +2,7 @@
 
 import contextlib
 import json
+import signal
 import time
 
 import numpy as np
@@ -9,7 +10,10 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 
-from .sandbox import Sandbox, can_isolate, finish
+from tests.known.marks import known_but_not_run
+
+from .sandbox import Sandbox, can_isolate, finish, send, wait_for
+from .test_ray_resume import keepers
 
 #: Longer than the driver takes to miss a worker.
 BLIP_SECONDS = 6
@@ -37,8 +41,7 @@ def blip(sandbox, verdict: str):
         nft("delete table ip blip")
 
 
-@pytest.mark.parametrize("verdict", ["drop", "reject with tcp reset"])
-def test_a_blip_before_the_uploads_runs_no_task_again(sandbox, tmp_path, verdict):
+def require_no_task_again(sandbox, tmp_path, fault):
     x, y = np.random.default_rng(0).standard_normal((2, 5000), np.float32)
     pq.write_table(pa.table({"x": x, "y": y, "card": np.arange(5000)}), points := tmp_path / "in.parquet")
     sandbox.release()
@@ -46,9 +49,26 @@ def test_a_blip_before_the_uploads_runs_no_task_again(sandbox, tmp_path, verdict
     words = ("--vector-column=x,y", "--keep=card", "--ray=auto", "--workers=1", "--quiet")
     driver = sandbox.popen("knn", points, tmp_path / "out", *words)
     sandbox.wait_until_held("knn.before_kept")
-    with blip(sandbox, verdict):
+    with fault:
         sandbox.release()
         (sandbox.failpoints / "task.route.start").write_text("sleep 1")
     said = finish(driver).stderr
     assert not sandbox.is_held("task.route.start"), said
     assert json.loads((tmp_path / "out/_report.json").read_text())["points"] == 5000
+
+
+@pytest.mark.parametrize("verdict", ["drop", "reject with tcp reset"])
+def test_a_blip_before_the_uploads_runs_no_task_again(sandbox, tmp_path, verdict):
+    require_no_task_again(sandbox, tmp_path, blip(sandbox, verdict))
+
+
+@known_but_not_run("Ray ends the workers with their owner")
+def test_a_killed_keeper_runs_no_task_again(sandbox, tmp_path):
+    @contextlib.contextmanager
+    def killed_keeper():
+        send(keepers(sandbox), signal.SIGKILL)
+        wait_for("the keeper's end", lambda: not keepers(sandbox))
+        time.sleep(BLIP_SECONDS)
+        yield
+
+    require_no_task_again(sandbox, tmp_path, killed_keeper())
