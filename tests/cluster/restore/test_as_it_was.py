@@ -60,8 +60,10 @@ def story(start_module_rig):
     ingest("wider", with_amounts(20, np.int64), keep="amount")
     ingest("named", features(0, "abc"))
     angles = ingest("angles", features(0, "bca"), metric="cosine").folder
-    for dataset in ("reversed", "grown", "alike"):
+    for dataset in ("reversed", "grown", "alike", "amid"):
         ingest(dataset, without_ids(rig))
+    for dataset in ("amid-kept", "standing"):
+        ingest(dataset, without_ids(rig).append_column("time", [range(5, 55)]), keep="time")
     copied = ingest("signs", signed(rig), keep="card").folder
     client.drop("gone", "b"), client.drop("held", "b")
     deleted = client.run("jobs", "deleted", 2, regions=1).record.folder
@@ -83,6 +85,10 @@ def story(start_module_rig):
     ingest("days", rig.points(20, 50), batch=DAYS[-1])
     ingest("named", features(20, "cba"))
     ingest("alike", pa.concat_tables([without_ids(rig)[:1], rig.points(60, 5).drop_columns("id")]))
+    before, after = (rig.points(5, seed).drop_columns("id") for seed in (5, 6))
+    ingest("amid", amid := pa.concat_tables([before, without_ids(rig), after]))
+    ingest("amid-kept", amid.append_column("time", [range(60)]), keep="time")
+    ingest("standing", amid.append_column("time", [range(100, 160)]), keep="time")
     ingest("reversed", without_ids(rig)[::-1])
     ingest("grown", pa.concat_tables([without_ids(rig), rig.points(5, 5).drop_columns("id")]))
     ingest("signs", rig.points(20, 2**63).append_column("card", [np.arange(20, dtype=np.int32)]), keep="card")
@@ -97,7 +103,18 @@ def test_batches_keep_the_order_of_their_ingests(story):
 
 
 @pytest.mark.parametrize(
-    ("dataset", "count"), {"wider": 2, "named": 2, "reversed": 1, "grown": 1, "alike": 2, "signs": 1}.items()
+    ("dataset", "count"),
+    {
+        "wider": 2,
+        "named": 2,
+        "reversed": 1,
+        "grown": 1,
+        "alike": 2,
+        "amid": 1,
+        "amid-kept": 1,
+        "standing": 2,
+        "signs": 1,
+    }.items(),
 )
 def test_adoption_takes_just_what_an_ingest_would(story, dataset, count):
     assert len(story.client.batches(dataset)) == count

@@ -177,17 +177,22 @@ def _adopt_batch(
 
 
 def _candidate(config: Config, etcd: Etcd, batch: Batch, manifest: Manifest) -> admission.Candidate:
+    client = config.store_client()
+
     def overlap(other: Batch) -> str | None:
-        shares_an_end = other.first_row == batch.first_row != "" or other.last_row == batch.last_row != ""
-        if other.generation <= batch.generation or not shares_an_end:
+        lack_ids = batch.lacks_ids and other.lacks_ids
+        if not lack_ids or other.generation == batch.generation or other.points == batch.points:
             return None
-        from kestrel.cluster.restore.grown import has_at_an_end  # It loads Arrow.
+        # One from the backup was there at the orphan's ingest, or has been dropped and may have no files.
+        if other.generation < batch.generation and not etcd.get(keys.stray(other.folder), fast=True):
+            return None
+        from kestrel.cluster.restore.grown import StoredBatch  # It loads Arrow.
 
         smaller, larger = sorted([batch, other], key=lambda each: each.points)
         files = manifest.files if larger is batch else catalog.locate(etcd, larger.folder)
-        return (
-            admission.IN_PART if has_at_an_end(config.store_client(), etcd, larger, files, smaller) else None
-        )
+        if not all(file.nodes for file in files):  # No job can read it, so nothing counts twice.
+            return None
+        return admission.IN_PART if StoredBatch(client, etcd, larger, files).holds(smaller) else None
 
     return admission.Candidate(
         batch, by_position=True, checks_ids=not batch.is_of_earlier_release, overlap=overlap

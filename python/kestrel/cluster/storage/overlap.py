@@ -1,17 +1,14 @@
 """Finds an input's rows in a batch that has them under other numbers. Only digests are compared."""
 
-import contextlib
-import hashlib
 import itertools
 import os
 import tempfile
-from collections.abc import Iterator
 from functools import cached_property, lru_cache
-from pathlib import Path
 from typing import TYPE_CHECKING
 
 from kestrel.cluster.catalog.admission import IN_PART
 from kestrel.cluster.catalog.manifest import Batch, row_mark
+from kestrel.cluster.catalog.row_runs import FEW_ROWS, ROWS_AT_ONCE, lies_within, mark_with_kept, row_hashes
 from kestrel.core.parallel import in_parallel
 from kestrel.core.result_format import ENGINE_ID_TYPE
 from kestrel.io import kept_files
@@ -22,34 +19,9 @@ if TYPE_CHECKING:
 
 #: A batch's record has the marks of so many of its files, the largest. Every ingest reads all records.
 _PARTS_MAX = 16
-#: A smaller batch is sought only at the ends of an input. Its vectors may recur among many by chance.
-_AMID_ROWS_MIN = 10
-#: A batch of equal vectors may match at many places. The kept values are compared at so many.
-_PLACES_MAX = 16
-_ROWS_AT_ONCE = 1 << 20
 #: An earlier release did not record the files, so this many sets of the input's files are tried.
 _SUBSETS_MAX = 1 << 17
-#: More vectors than this are taken not to recur, all together, unless they are the same rows.
-_FEW_ROWS = 1000
 _THREADS = 4
-
-
-def _row_hashes(kept_file: Path) -> "np.ndarray":
-    """A hash of each row's kept values, which a wider type of number does not change. Nested ones are left out."""
-    import numpy as np
-    import pyarrow as pa
-    import pyarrow.parquet as pq
-
-    from kestrel.io import keys
-
-    table = pq.ParquetFile(kept_file).read()
-    hashes = np.zeros(len(table), np.uint64)
-    for column in table.drop_columns("id").columns:
-        with contextlib.suppress(pa.ArrowException):
-            is_fraction = pa.types.is_floating(column.type) or pa.types.is_decimal(column.type)
-            values = column.cast(pa.float64()) if is_fraction else column
-            hashes += keys.hashes(values.cast(pa.string(), safe=False).combine_chunks())
-    return hashes
 
 
 class Rows:
@@ -58,7 +30,7 @@ class Rows:
     def __init__(self, source: Source, kept: kept_files.KeptFiles) -> None:
         self._source, self._points, self._kept = source, source.points, kept
         self._lacks_ids = source.is_numbered and not kept.key
-        self._row_hashes = lru_cache(2)(_row_hashes)
+        self._row_hashes = lru_cache(2)(row_hashes)
         self._under_key: dict[str, str] = {}
         self._of_range: dict[tuple[int, int], int] = {}
 
@@ -102,33 +74,11 @@ class Rows:
 
     def _has_grown_from(self, batch: Batch) -> bool:
         """Whether the input is the batch with rows added before or after it, or an earlier release's with files added."""
-
-        def is_at(start: int) -> bool:
-            if batch.points > _FEW_ROWS or not batch.first_row:
-                return True
-            stop = start + batch.points
-            return (
-                self._mark(start, stop) in batch.row_marks
-                or self._mark(start, start + 1) == batch.first_row
-                or self._mark(stop - 1, stop) == batch.last_row
-            )
-
         if batch.points >= self._points.rows:
             return False
-        return any(map(is_at, itertools.islice(self._places_of(batch), _PLACES_MAX))) or (
+        return lies_within(batch, self._running_sums, self._mark) or (
             not batch.first_row and int(batch.keyed_digest, 16) in self._of_fewer_files
         )
-
-    def _places_of(self, batch: Batch) -> Iterator[int]:
-        """The first row of each run that has the batch's vectors, in any order."""
-        import numpy as np
-
-        sums, wanted = self._running_sums, np.uint64(int(batch.keyed_digest, 16) % 2**64)
-        step = 1 if batch.points >= _AMID_ROWS_MIN else self._points.rows - batch.points
-        before, after = sums[: -batch.points : step], sums[batch.points :: step]
-        for at in range(0, len(before), _ROWS_AT_ONCE):
-            some = slice(at, at + _ROWS_AT_ONCE)
-            yield from ((at + int(n)) * step for n in np.flatnonzero(after[some] - before[some] == wanted))
 
     @cached_property
     def _running_sums(self) -> "np.ndarray":
@@ -136,7 +86,7 @@ class Rows:
         import numpy as np
 
         rows, step = self._points.rows, self._points.shard_rows // _THREADS
-        if rows <= _ROWS_AT_ONCE:
+        if rows <= ROWS_AT_ONCE:
             sums = np.zeros(rows + 1, np.uint64)
         else:
             with tempfile.TemporaryFile() as file:
@@ -160,8 +110,8 @@ class Rows:
     def _mark(self, start: int, stop: int) -> str:
         """Stands for these rows. A few vectors may recur by themselves, so their kept values count too."""
         digest = self._digest_of(self._files if stop - start == self._points.rows else [(start, stop)])
-        if self._kept.files and stop - start <= _FEW_ROWS:
-            digest = hashlib.sha256(f"{digest} {self._kept_hash(start, stop)}".encode()).hexdigest()
+        if self._kept.files and stop - start <= FEW_ROWS:
+            return mark_with_kept(digest, self._kept_hash(start, stop))
         return row_mark(digest)
 
     def _kept_hash(self, start: int, stop: int) -> int:
