@@ -18,6 +18,8 @@ _CANNOT_REPLACE = (
     errno.ENOSYS,
     errno.EINVAL,
 )
+#: How much a file may grow on a full disk. See `keep_room_for`.
+_GROWTH_BYTES = 64 << 10
 
 
 def sync(*paths: str | Path) -> None:
@@ -52,6 +54,26 @@ def write_durably(path: Path, text: str) -> None:
         os.fsync(file.fileno())
     draft.replace(path)
     sync(path.parent)
+
+
+def keep_room_for(path: Path) -> None:
+    """Sets aside the blocks for that file's next version, or as many as the disk has."""
+    with contextlib.suppress(OSError), open(_kept_room(path), "ab") as room:
+        room.write(bytes(max(0, path.stat().st_size + _GROWTH_BYTES - room.tell())))
+
+
+def write_into_kept_room(path: Path, text: str) -> None:
+    """As `write_durably`, but it works on a full disk after `keep_room_for`. The file must have only one writer."""
+    with open(os.open(_kept_room(path), os.O_WRONLY | os.O_CREAT, 0o666), "wb") as file:
+        file.write(text.encode())
+        file.truncate()
+        os.fsync(file.fileno())
+    _kept_room(path).replace(path)
+    sync(path.parent)
+
+
+def _kept_room(path: Path) -> Path:
+    return path.with_name(f"{path.name}.next")
 
 
 def write_private(path: Path, text: str, *, durable: bool = False) -> None:

@@ -1,8 +1,10 @@
 """What was removed while its holders were down does not come back with `adopt --all`."""
 
 import itertools
+from dataclasses import replace
 
 from kestrel.cluster.catalog import keys
+from kestrel.cluster.restore.removals import Removals
 
 from tests.cluster.restore.test_across_a_restore import restore
 from tests.files import find_files
@@ -37,3 +39,14 @@ def test_a_removal_that_no_holder_saw_is_not_undone_unasked(start_rig):
     rig.kestrel("orphans", "adopt", result)
     assert len(rig.client.result("night").to_arrow()) == 100
     everywhere(f"removed/{result}", 0)
+
+
+def test_a_note_that_the_disk_refused_is_written_later(start_rig, tmp_path):
+    rig = start_rig(1)
+    removals = Removals(rig.etcd, replace(rig.config.nodes["node0"], dir=tmp_path))
+    (obstacle := tmp_path / "removed").touch()
+    removals.note("deleted", "adopted")
+    removals.forget(["adopted"])
+    obstacle.unlink()
+    removals.note_drops(set())
+    assert [path.name for path in find_files(tmp_path, "removed/*")] == ["deleted"]

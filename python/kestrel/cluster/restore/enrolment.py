@@ -19,7 +19,7 @@ from kestrel.cluster.context import Context
 from kestrel.cluster.errors import Garbled
 from kestrel.cluster.etcd import Clause, Etcd, Modified, Put
 from kestrel.cluster.topology import Proposal, Topology
-from kestrel.core.files import write_durably
+from kestrel.core.files import keep_room_for, write_into_kept_room
 from kestrel.errors import KestrelError
 
 log = logging.getLogger(__name__)
@@ -73,6 +73,8 @@ class Enrolment:
         #: The topology as the node last saw it, and what its file last proposed.
         self._known = Topology()
         self._proposed: Proposal | None = None
+        #: Whether the disk has refused those.
+        self._is_unsaved = False
 
     def enrol(self, etcd: Etcd, offers_file: bool = True) -> None:
         """Gives the record whatever it lacks of this node's memory and its file. Call it before the node joins."""
@@ -108,6 +110,9 @@ class Enrolment:
             return mirror.topology() is not seen
 
         while not context.stop.is_set():
+            if self._is_unsaved:
+                with self._lock:
+                    self._remember()
             if mirror.wait(has_news, timeout=1):
                 seen = mirror.topology()
                 if seen != self._known or not seen.has_heard(digest):
@@ -124,12 +129,17 @@ class Enrolment:
         return _recall(self._config, self._node)
 
     def _remember(self) -> None:
-        if self._recall() != (self._known, self._proposed):
+        if self._is_unsaved or self._recall() != (self._known, self._proposed):
             memory = self._config.settings.id, self._known.encode(), self._proposed
             try:
-                write_durably(self._path, json.dumps([memory] * 2))
+                write_into_kept_room(self._path, json.dumps([memory] * 2))
             except OSError as error:  # A node whose disk is full must still join, and serve what it has.
-                log.warning("cannot save the list of hosts: %s", error)
+                if not self._is_unsaved:
+                    log.warning("cannot save the list of hosts yet: %s", error)
+                self._is_unsaved = True
+                return
+        self._is_unsaved = False
+        keep_room_for(self._path)  # Hosts are often added because the disks are full.
 
 
 def _await_the_forgotten(

@@ -8,6 +8,8 @@ Every holder may be down at the time, so one node of each control host notes the
 """
 
 import contextlib
+import os
+import threading
 from collections.abc import Callable, Collection, Iterable
 from pathlib import Path
 
@@ -37,15 +39,20 @@ class Removals:
         self._has_reported = False
         #: The sealed folders of the whole cluster, when `follow` last looked.
         self._sealed: set[str] = set()
+        #: The folders whose notes the disk has yet to take.
+        self._unsaved: set[str] = set()
+        self._lock = threading.Lock()
 
     def note(self, *folders: str) -> None:
-        """A disk that cannot take the note must still be cleared."""
-        if paths := [path for path in map(self._path, folders) if not path.exists()]:
-            with contextlib.suppress(OSError):
+        """A disk that cannot take the note must still be cleared, so each later call tries again."""
+        with self._lock, contextlib.suppress(OSError):
+            self._unsaved.update(folder for folder in folders if not os.path.exists(self._path(folder)))
+            if self._unsaved:
                 self._dir.mkdir(exist_ok=True)
-                for path in paths:
-                    path.touch()
+                for folder in self._unsaved:
+                    self._path(folder).touch()
                 sync(self._dir)
+                self._unsaved.clear()
 
     def follow(self, manifests: Collection[str]) -> None:
         """Has this node note every removal, wherever the files lie. Give it the keys of all manifests, as they change."""
@@ -68,11 +75,14 @@ class Removals:
     def forget(self, folders: Iterable[str]) -> None:
         """For orphans that have been adopted."""
         for folder in folders:
+            with self._lock:
+                self._unsaved.discard(folder)
             self._unlink(folder)
             self._seen = None  # It may have been adopted as dropped.
 
     def note_drops(self, here: set[str]) -> None:
         """Notes the dropped batches among these folders and those that it follows, and forgets the oldest notes."""
+        self.note()
         latest = entry.modified if (entry := self._etcd.get(keys.LAST_REMOVAL, fast=True)) else 0
         if latest == self._seen:
             return
