@@ -22,7 +22,7 @@ from kestrel.cluster.etcd import Session, connect, connect_to, disk
 from kestrel.cluster.etcd.fence import Fence
 from kestrel.cluster.host import layout
 from kestrel.cluster.processes import ProcessRegistry
-from kestrel.cluster.restore import generation
+from kestrel.cluster.restore import generation, write_offs
 from test_etcd_members import crash, held_by_each_member, kept_aside, start_hosts, voters
 
 POINTS = np.eye(30, dtype=np.float32)
@@ -224,6 +224,27 @@ def test_a_cold_start_does_not_wait_for_a_spare_host_that_was_retired(start_clus
     crash(cluster, *cluster.config.hosts)
     start_hosts(cluster, "host0", "host1", "host2")
     connect(cluster.config, patience=120).get("test")
+
+
+def test_a_host_stays_retired_through_a_restore(start_cluster, tmp_path):
+    cluster, staying = start_cluster(4), ["host0", "host1", "host2"]
+    cluster.kestrel("drain", "node3")
+    crash(cluster, "host3")
+    cluster.kestrel("backup", tmp_path / "backup")
+    cluster.kestrel("restore", tmp_path / "backup", "--overwrite", "--without", "host3")
+    etcd = connect(cluster.config, patience=120)
+    cluster.wait_for(lambda _: all(etcd.get(write_offs.WRITTEN_OFF + host) for host in staying))
+    crash(cluster, *staying)
+    start_hosts(cluster, *staying)
+    connect(cluster.config, patience=120).get("test")
+
+
+def test_a_restore_on_a_spare_host_keeps_the_members_in_three_racks(start_cluster, tmp_path):
+    cluster = start_cluster(4, 4, "--racks=3")
+    cluster.kestrel("backup", tmp_path / "backup")
+    cluster.kestrel("restore", tmp_path / "backup", "--overwrite", "--name", "host3")
+    hosts = cluster.wait_for(lambda status: len(voters(status)) == 3 and voters(status))
+    assert len({cluster.config.hosts[host].rack for host in hosts}) == 3
 
 
 def test_no_other_socket_can_take_the_port_on_which_etcd_is_founded(tmp_path, monkeypatch):

@@ -157,7 +157,7 @@ def events(world: World, restores: int, spoiled_disks: int) -> Iterator[tuple[st
 def restore(world: World, index: int, reports: dict[str, Report]) -> World:
     """The clock orders restores that know nothing of each other."""
     new, without = world.latest + 1, [name for name in world.names if name not in reports]
-    members = cold_start.successors(reports, world.names[index], world.names, without)
+    members = cold_start.successors(reports, world.names[index], world.names, without, {})
     hosts = tuple(
         host._replace(
             member_of=host.member_of + (new,) * (name in members),

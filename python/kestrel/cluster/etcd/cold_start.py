@@ -11,7 +11,7 @@ that are on have given up the old.
 These functions are pure, and `tests/cluster/restore/test_restore_model.py` runs them through every order of events.
 """
 
-from collections.abc import Collection, Sequence
+from collections.abc import Collection, Mapping, Sequence
 from typing import NamedTuple
 
 VOTERS = 3
@@ -66,11 +66,23 @@ def as_reported(report: Report, generation_at_start: int) -> Report:
 
 
 def successors(
-    reports: dict[str, Report], host: str, hosts: Sequence[str], without: Sequence[str]
+    reports: dict[str, Report],
+    host: str,
+    hosts: Sequence[str],
+    without: Sequence[str],
+    racks: Mapping[str, str],
 ) -> list[str]:
-    """The members of a catalog that is restored on `host`: former members before the other control `hosts`."""
+    """The members of a catalog that is restored on `host`: former members before the other control `hosts`.
+
+    If they must change, a host in a rack that has fewer members comes first. One that `racks` lacks gains nothing by that.
+    """
     candidates = dict.fromkeys([host, *newest(reports).members, *hosts])
-    return [name for name in candidates if name in reports and name not in without][:VOTERS]
+    able = [name for name in candidates if name in reports and name not in without]
+    if {*able[:VOTERS]} == {*newest(reports).members}:
+        return able[:VOTERS]
+    places = [racks.get(name, racks.get(host, "")) for name in able]
+    earlier_in_rack = {name: places[:index].count(places[index]) for index, name in enumerate(able)}
+    return sorted(able, key=earlier_in_rack.__getitem__)[:VOTERS]
 
 
 def newest(reports: dict[str, Report]) -> Report:

@@ -136,7 +136,8 @@ def restore(config: Config, host: str, source: Path, without: Sequence[str], ove
             f"{host} is drained, so the hosts that are off would not wait for it: restore on {other}"
         )
     latest = latest_generation(reports)
-    hosts = successors(reports, host, [each.name for each in config.control_hosts], without)
+    racks = {each.name: each.rack for each in config.control_hosts if each.name not in retired - {host}}
+    hosts = successors(reports, host, [each.name for each in config.control_hosts], without, racks)
     etcd_members.require_known(config, hosts)
 
     registry, arguments = (

@@ -95,7 +95,8 @@ class RollCall:
             ]
             if len(witnesses) < _WITNESSES_OF_A_RETURN:
                 written_off.add(self._me)
-        retired = frozenset(host for host in drained if host in published.get(host, ()))
+        # A restored catalog has no note of a host that has been off ever since, and that stays as it was.
+        retired = frozenset(host for host in drained if host in published.get(host, old.retired))
         members = desired.value["hosts"] if self._me in desired.value["hosts"] else ()
         hosts, sizes = frozenset(topology.read(etcd).hosts), by_host(etcd.list(COUNTS_BY, fast=True))
         up_to_date = frozenset(host for host, size in sizes.items() if size >= len(hosts) > 0)
