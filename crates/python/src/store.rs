@@ -113,7 +113,7 @@ impl StoreFolder {
     fn new(py: Python<'_>, path: PathBuf, stall_seconds: Option<f64>) -> PyResult<Self> {
         let stall_limit = stall_seconds.map(duration).transpose()?;
         Ok(Self {
-            folder: unless_stuck(py, &Watch::of(&path), stall_limit, || Folder::open(path))?,
+            folder: unless_stuck(py, &Watch::of(&path), stall_limit, || Folder::open_with_reserve(path))?,
             stall_limit,
         })
     }
@@ -388,7 +388,7 @@ impl StoreServer {
         let credentials = Credentials { cluster, token: write_token, ca_pem };
         let config =
             ServerConfig { listen, node, credentials, read_token, cert_pem, key_pem, threads, neighbours };
-        let server = on_disk(py, || Server::start(Folder::open(path)?, config))?;
+        let server = on_disk(py, || Server::start(Folder::open_with_reserve(path)?, config))?;
         Ok(Self { port: server.port(), server: Mutex::new(Some(server)) })
     }
 

@@ -34,7 +34,7 @@ impl Worker {
         load_shard: Option<Py<PyAny>>,
     ) -> PyResult<Self> {
         set_retention(FREED_MEMORY_KEPT_MS, false);
-        let folder = on_disk(py, || Folder::open(path))?;
+        let folder = on_disk(py, || Folder::open_with_reserve(path))?;
         Ok(Self(
             kestrel_runtime::worker::Worker::new(
                 node,

@@ -14,6 +14,9 @@ use crate::index::{Entry, Index, MAGIC, prefix};
 use crate::sync::{sync_data, sync_names};
 use crate::{Folder, Name, Result, Stat};
 
+/// A draft looks at its disk's free space again after so many bytes.
+const ALLOWANCE_BYTES_MAX: u64 = 256 << 10;
+
 /// When a file reaches the disk itself. One that a power cut catches before then is afterwards
 /// whole, missing or corrupt; it never reads as other data.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
@@ -43,6 +46,8 @@ pub(crate) struct Draft {
     path: TemporaryPath,
     writer: BufWriter<File>,
     index: Index,
+    /// What may be appended before the next look at the free space.
+    allowance_bytes: u64,
 }
 
 impl Draft {
@@ -52,12 +57,24 @@ impl Draft {
         let (path, file) = folder.create_temporary()?;
         let mut writer = BufWriter::with_capacity(128 << 10, file);
         writer.write_all(&[MAGIC, &prefix(schema_message.len()), schema_message].concat())?;
-        Ok(Self { folder: folder.clone(), name: name.clone(), path: TemporaryPath(path), writer, index })
+        Ok(Self {
+            folder: folder.clone(),
+            name: name.clone(),
+            path: TemporaryPath(path),
+            writer,
+            index,
+            allowance_bytes: 0,
+        })
     }
 
     pub fn append(&mut self, frame: &Frame) -> Result<()> {
         self.index.push(frame)?;
         let _step = self.folder.watch().writing();
+        let bytes = (frame.header.len() + frame.body.len()) as u64;
+        let left = self.allowance_bytes.checked_sub(bytes);
+        let left = left.or_else(|| self.folder.room_for(self.writer.get_ref()).checked_sub(bytes));
+        self.allowance_bytes =
+            left.ok_or(io::Error::from(io::ErrorKind::StorageFull))?.min(ALLOWANCE_BYTES_MAX);
         self.writer.write_all(&prefix(frame.header.len()))?;
         self.writer.write_all(&frame.header)?;
         Ok(self.writer.write_all(&frame.body)?)

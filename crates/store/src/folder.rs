@@ -30,6 +30,11 @@ use crate::{
 /// Ample for a writer to lock the draft that it has just created.
 const DRAFT_GRACE: Duration = Duration::from_secs(10);
 const QUARANTINE_KEPT: Duration = Duration::from_secs(7 * 24 * 3600);
+/// A node's files leave one part in so many of their disk free, up to [`RESERVE_BYTES_MAX`].
+/// etcd may share the disk and dies without room, and nothing can be deleted without etcd.
+const DISK_BYTES_PER_RESERVED_BYTE: u64 = 20;
+/// Holds etcd's six log files of 64 MB, and the growth of its database.
+const RESERVE_BYTES_MAX: u64 = 1 << 30;
 
 /// One file of a listing.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -45,7 +50,7 @@ pub struct Listed {
 /// The room on the file system that holds a folder.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Space {
-    /// What a user other than root may still write.
+    /// What a user other than root may still write, less the folder's reserve.
     pub free_bytes: u64,
     /// The size of the file system.
     pub total_bytes: u64,
@@ -59,6 +64,7 @@ struct Shared {
     root: PathBuf,
     /// False for a neighbour's folder, which is only read.
     is_own: bool,
+    keeps_reserve: bool,
     indexes: Arc<IndexCache>,
     syncer: OnceLock<Syncer>,
     ancestors_synced: OnceLock<()>,
@@ -69,6 +75,15 @@ struct Shared {
 impl Folder {
     /// Creates the folder if need be, and clears away what crashed writers left in it.
     pub fn open(root: impl AsRef<Path>) -> Result<Self> {
+        Self::open_own(root.as_ref(), false)
+    }
+
+    /// As [`Self::open`], but the disk counts as full while it still has some room for others.
+    pub fn open_with_reserve(root: impl AsRef<Path>) -> Result<Self> {
+        Self::open_own(root.as_ref(), true)
+    }
+
+    fn open_own(root: &Path, keeps_reserve: bool) -> Result<Self> {
         let root = std::path::absolute(root)?;
         let watch = Watch::of(&root);
         watch.find_device();
@@ -83,6 +98,7 @@ impl Folder {
         let folder = Self(Arc::new(Shared {
             root,
             is_own: true,
+            keeps_reserve,
             indexes,
             syncer,
             ancestors_synced,
@@ -97,7 +113,16 @@ impl Folder {
     pub(crate) fn beside(&self, root: &Path) -> Self {
         let (watch, root, indexes) = (Watch::of(root), root.to_owned(), Arc::clone(&self.0.indexes));
         let (syncer, ancestors_synced, quarantined) = Default::default();
-        Self(Arc::new(Shared { root, is_own: false, indexes, syncer, ancestors_synced, quarantined, watch }))
+        Self(Arc::new(Shared {
+            root,
+            is_own: false,
+            keeps_reserve: false,
+            indexes,
+            syncer,
+            ancestors_synced,
+            quarantined,
+            watch,
+        }))
     }
 
     /// Starts a blob that is written piece by piece.
@@ -225,7 +250,22 @@ impl Folder {
     pub fn space(&self) -> Result<Space> {
         let _step = self.watch().reading();
         let disk = rustix::fs::statvfs(self.root()).map_err(io::Error::from)?;
-        Ok(Space { free_bytes: disk.f_bavail * disk.f_frsize, total_bytes: disk.f_blocks * disk.f_frsize })
+        Ok(self.space_of(&disk))
+    }
+
+    fn space_of(&self, disk: &rustix::fs::StatVfs) -> Space {
+        let total_bytes = disk.f_blocks * disk.f_frsize;
+        let reserve_max = if self.0.keeps_reserve { RESERVE_BYTES_MAX } else { 0 };
+        let reserve = reserve_max.min(total_bytes / DISK_BYTES_PER_RESERVED_BYTE);
+        Space { free_bytes: (disk.f_bavail * disk.f_frsize).saturating_sub(reserve), total_bytes }
+    }
+
+    /// How many more bytes `draft` may take. There is no limit but the disk's own if that does not tell its size.
+    pub(crate) fn room_for(&self, draft: &File) -> u64 {
+        match self.0.keeps_reserve.then(|| rustix::fs::fstatvfs(draft)) {
+            Some(Ok(disk)) if disk.f_blocks > 0 => self.space_of(&disk).free_bytes,
+            _ => u64::MAX,
+        }
     }
 
     /// What this process is waiting for on the folder's disk.

@@ -44,6 +44,8 @@ _TAIL_BYTES = 64 << 10
 _TRIAL_SECONDS = 30
 #: A new log begins in term 1, so a later term shows an election.
 _ELECTED_TERM = 2
+#: A new member sets 64 MB aside for its log before it does anything else, and then needs a database.
+_ROOM_TO_JOIN_MB = 70
 
 
 class LastWords(NamedTuple):
@@ -100,6 +102,19 @@ def require_free_ports(host: Host) -> None:
             socket.create_server((host.ip, port)).close()
         except OSError as error:
             raise ConfigError(f"cannot listen on {host.ip}:{port}: {os.strerror(error.errno or 0)}") from None
+
+
+def lacks_room(disk: EtcdDisk) -> bool:
+    """Whether the disk is too full for a new member."""
+    folder = next(path for path in (disk.data, *disk.data.parents) if path.exists())
+    usage = shutil.disk_usage(folder)
+    return usage.total > 0 and usage.free < _ROOM_TO_JOIN_MB * 10**6
+
+
+def require_room(disk: EtcdDisk) -> None:
+    """Raises `ConfigError` if it `lacks_room`."""
+    if lacks_room(disk):
+        raise ConfigError(f"it needs {_ROOM_TO_JOIN_MB} MB free for {disk.folder}")
 
 
 def require_upgrade_path(disk: EtcdDisk, version: Version) -> None:

@@ -196,7 +196,10 @@ class EtcdSupervisor:
 
     def _join(self, desired: dict) -> None:
         others, current, self._waiting = self._others, members(self._config, self._others), ""
-        if mine := current.get(self._me):
+        if (mine := current.get(self._me)) and mine.is_learner and diagnosis.lacks_room(self._disk):
+            log.warning("this learner's disk is full: it leaves etcd, which takes only one learner at a time")
+            others.call(others.client.remove, mine.id)
+        elif mine:
             report, reached = self._report(exact=True), others.get(REACHED + self._me)
             self._publish_address(others, mine)
             self._disk.save(report)  # A disk that is merely full stops here, and keeps its member.
@@ -237,6 +240,7 @@ class EtcdSupervisor:
         """Raises `ConfigError` if etcd could not start here even on an empty disk. Call it before any change."""
         server_flags(self._config)
         diagnosis.require_free_ports(self._registry.host)
+        diagnosis.require_room(self._disk)
         own, theirs = server_version(self._config), cluster_version(self._registry, hosts)
         if theirs and own < theirs:
             raise ConfigError(f"it is etcd {own}, and cannot join members that have reached {theirs}")
