@@ -149,6 +149,7 @@ Earlier bugs share two entries: [those that the first fault tests found](first-f
 
 ## Lost data
 
+- [Full disks forgot the hosts that were added](full-disks-forgot-added-hosts.md)
 - [`up --set copies=3` left an existing cluster with two](up-ignored-settings.md)
 - [One batch with a mistyped date switched off the guard of `expire`](future-date-disarmed-expire.md)
 - [A remake let go of the batch that an adopted result held](remake-lost-the-pin.md)
@@ -295,6 +296,10 @@ Earlier bugs share two entries: [those that the first fault tests found](first-f
 
 ## Hangs, outages, crashes and false refusals
 
+- [A restore forgot that a host was retired](restore-forgot-a-retirement.md)
+- [A restore put two members of etcd in one rack](restore-put-two-members-in-a-rack.md)
+- [A host with a full disk blocked a restore](full-learner-blocked-a-restore.md)
+- [Ingests filled the disks until etcd died](ingests-starved-etcd-of-disk.md)
 - [A bad old feed set the types of a new dataset](bad-old-feed-set-the-types.md)
 - [The loss of a rack shut out clients behind a firewall](lost-rack-shut-clients-out.md)
 - [Five hosts in three racks stopped when a rack of two was lost](rack-of-two-stopped-five-hosts.md)
