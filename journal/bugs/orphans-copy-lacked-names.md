@@ -10,4 +10,4 @@
 
 **Test.** `test_the_copy_of_a_batch_has_its_features_by_name_and_tells_its_metric` in `tests/cluster/restore/test_as_it_was.py`.
 
-**Cost.** Such a copy is twice as large. A batch that lacks files, or keeps a feature under cosine, gets no named columns.
+**Cost.** Such a copy is twice as large. A batch that lacks files, or keeps a feature under cosine, gets no named columns. Nor does one with a feature `Amount` and a kept `amount`, which an independent check saw taken for each other.

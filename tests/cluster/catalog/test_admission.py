@@ -106,6 +106,17 @@ def test_nor_in_a_grown_feed_whose_first_row_was_corrected(rig, count):
         )
 
 
+def test_kept_values_tell_a_bots_new_rows_from_those_that_are_sent_again(rig):
+    def ingest(times: range):
+        rows = rig.points(1).drop_columns("id").take([0] * len(times))
+        return rig.client.ingest("bot", rows.append_column("time", [times]), keep="time")
+
+    ingest(range(100, 1600))
+    with pytest.raises(ConflictError, match="in part"):
+        ingest(range(1600))
+    assert ingest(range(2000, 4000)).points == 2000
+
+
 def test_the_vectors_of_a_tiny_batch_may_recur_amid_other_rows(rig):
     rows = rig.points(100).drop_columns("id")
     rig.client.ingest("tiny", rows[40:42])

@@ -9,7 +9,7 @@ import pyarrow.parquet as pq
 import pytest
 from kestrel.cluster.catalog import keys
 from kestrel.cluster.catalog.manifest import Batch, Manifest
-from kestrel.cluster.restore import adoption_order
+from kestrel.cluster.restore import adoption_order, copied_files
 from kestrel.errors import ConflictError
 
 from tests.cluster.restore.test_across_a_restore import restore
@@ -154,6 +154,11 @@ def test_the_copy_of_a_batch_has_its_features_by_name_and_tells_its_metric(story
     story.rig.kestrel("ingest", "saved-angles", copy, *shlex.split(story.advice.split("`")[1]))
     (batch,) = story.client.batches("saved-angles")
     assert (batch.features, batch.metric) == (("b", "c", "a"), "cosine")
+
+
+def test_a_kept_column_is_not_offered_for_a_feature_that_differs_in_case():
+    batch = Batch("b", "f", 1, 2, 1, 1, "0", "", kept={"amount": "double"}, features=("Amount", "hour"))
+    assert copied_files.ingest_options(batch) == "--keep=amount"
 
 
 def steps_for_early_orphans(rig, dataset: str, seconds: dict[str, int]) -> list[tuple[str, bool]]:

@@ -48,16 +48,19 @@ def lies_within(batch: Batch, sums: "np.ndarray", mark: Callable[[int, int], str
     """Whether the batch is a run of some larger set of rows, which has these running sums, and marks for its runs."""
 
     def is_at(start: int) -> bool:
-        if batch.points > FEW_ROWS or not batch.first_row:
+        if not batch.first_row:
             return True
         stop = start + batch.points
         return (
-            mark(start, stop) in batch.row_marks
+            (batch.points <= FEW_ROWS and mark(start, stop) in batch.row_marks)
             or mark(start, start + 1) == batch.first_row
             or mark(stop - 1, stop) == batch.last_row
         )
 
-    return any(map(is_at, itertools.islice(_places_of(batch, sums), _PLACES_MAX)))
+    tail = len(sums) - 1 - batch.points
+    ends_with_it = (int(sums[-1]) - int(sums[tail]) - int(batch.keyed_digest, 16)) % 2**64 == 0
+    places = itertools.islice(_places_of(batch, sums), _PLACES_MAX)
+    return (ends_with_it and is_at(tail)) or any(map(is_at, places))
 
 
 def _places_of(batch: Batch, sums: "np.ndarray") -> Iterator[int]:

@@ -57,7 +57,8 @@ def ingest_options(batch: Batch) -> str:
 
 def _named_features(batch: Batch) -> tuple[str, ...]:
     """None if another column has one of the names. Under cosine, a kept feature is not the scaled one."""
-    taken = {"id", "vector", *map(fold, batch.kept if batch.metric == "cosine" else ())}
+    others = batch.kept.keys() - (() if batch.metric == "cosine" else batch.features)
+    taken = {"id", "vector", *map(fold, others)}
     return batch.features if taken.isdisjoint(map(fold, batch.features)) else ()
 
 
