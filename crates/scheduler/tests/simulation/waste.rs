@@ -185,3 +185,35 @@ fn no_lost_file_takes_a_job_over_a_limit_that_has_room_for_a_lost_host() {
         }
     });
 }
+
+/// A known issue. The plan has room for one host, and each region that is lost this late is read and sent again in full.
+#[test]
+#[should_panic(expected = "over its limit")]
+fn two_late_losses_among_six_hosts_leave_a_job_under_its_limit() {
+    let model = connected(6, Some(2.0));
+    let (_, start, ..) = moments(&model, &run(&model, &[])).pop().unwrap();
+    let loss = |node| Fault { trouble: Trouble::PowerLoss, node, start, end: start + 10.0 };
+    assert!(run(&model, &[loss(0)]).replication < 2.0);
+    let replication = run(&model, &[loss(0), loss(3)]).replication;
+    assert!(replication < 2.0, "the job ended over its limit, at {replication}");
+}
+
+/// A known issue. `journal/measurements/limit-under-faults.md` has the other cases.
+#[test]
+#[should_panic(expected = "over its limit")]
+fn an_unreachable_owner_of_one_of_two_regions_costs_no_more_than_its_loss() {
+    let mut model = Model::with_parts(0, 4, 8, 2, 4);
+    (model.hardness, model.spec.max_replication) = (3.0, Some(0.01));
+    let model = with_room_for_one_loss(model);
+    let moments = moments(&model, &run(&model, &[])).into_iter();
+    for (stage, start, node) in
+        moments.flat_map(|(stage, start, ..)| (0..4).map(move |node| (stage, start, node)))
+    {
+        let replication =
+            run(&model, &[Fault { start: start + 0.1, ..forever(Trouble::Mute, node) }]).replication;
+        assert!(
+            Some(replication) < model.spec.max_replication,
+            "{replication} is over its limit, in {stage:?}"
+        );
+    }
+}

@@ -70,7 +70,7 @@ def wait_for_disks(
     """Waits for the nodes that may hold the job's work, if this node has restarted since its last `progress`.
 
     Machines do not boot in step, and a coordinator reads the receipts only once. A lease can outlast its machine, so only
-    a node that answers counts.
+    a node that answers counts. It must have its worker too, or its regions would be copied to other nodes.
     """
     own = context.etcd.get(NODES + context.node.name, fast=True)
     if not own or own.created < progress.modified:
@@ -78,7 +78,9 @@ def wait_for_disks(
     had = may_hold_work(context.config.nodes, progress.value)
     lull, last_return = min(_RETURN_LULL_SECONDS, context.config.settings.stall_seconds / 2), time.monotonic()
     while had and time.monotonic() - last_return < lull and not is_over():
-        peers = [live.member.peer for name, live in detector.live_nodes().items() if name in had]
+        peers = [
+            live.member.peer for name, live in detector.live_nodes().items() if name in had and live.actor
+        ]
         answers = detector.store.ping(peers, _PING_SECONDS)
         if returned := {name for (name, _), answered in zip(peers, answers, strict=True) if answered}:
             had, last_return = had - returned, time.monotonic()
