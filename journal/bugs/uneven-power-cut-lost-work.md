@@ -6,9 +6,11 @@
 
 **Cause.** After a restart the coordinator waits for the disks that hold its work, since it reads receipts only once. It did not wait for hosts that the job had already recorded as lost.
 
-**Fix.** It waits for those too (`may_hold_work` in `cluster/jobs/staffing.py`).
+**Fix.** It waits for those too (`may_hold_work` in `cluster/jobs/staffing.py`), until each answers and has its worker. The case now ends at 1.43, with nothing sent twice.
 
-**Test.** `test_after_a_power_cut_a_job_awaits_the_hosts_that_it_lost_first` in `tests/cluster/jobs/test_limit_under_faults.py` holds only the rule. The whole case depends on nodes starting within 20 s, so we ran it once by hand.
+**What did not work.** Waiting only for their stores gave 1.43, 1.52, 2.01 and 2.07. In the third of those, regions' state was copied away from nodes that had only just returned.
+
+**Test.** `test_after_a_power_cut_a_job_awaits_the_hosts_that_it_lost_first` in `tests/cluster/jobs/test_limit_under_faults.py` holds only the rule. The whole case depends on nodes starting within 20 s, so it is no test. We ran it three times.
 
 **Cost.** If the coordinator's node restarts after a host was lost for good, a job with no room to start again waits up to 20 s.
 

@@ -62,10 +62,8 @@ Many new tests were not run against the code before their fix.
 
 ### Seen once
 
-- With `--segments 4 --parts 2`, one host's SIGTERM and restart took a job of 1.23 to 2.14, apparently by the hand-over.
 - On Ray, with 8,000 points and overloaded cores, one broken link gave 5.23, and a drain with a kill 4.57. Two workers with a broken link failed their job beside an idle node.
 - Twenty far float64 queries among 400,000 points cost seven times their brute force. With k = 2,000 and five regions, a forecast of 211 ended at 653.
-- One torn scratch file makes the schedule forget all of its node's scratch.
 - After a client of `91b70f1` had adopted a batch, the same rows in another order were admitted, and the next job failed.
 - After a host's address changed, hosts with the old file evicted its node.
 - In an upgrade, one `--afresh` said that its job was deleted, which nobody had done. One remake changed `layout` on an unchanged cluster.

@@ -42,7 +42,9 @@ A random search ran 9,600 simulated jobs of 4 to 9 hosts, each with one of 14 fa
 | No host can reach one: twice | 0.09 and 0.10 | State was ordered from it, which counts even if the copy fails, and was then rebuilt. To prefer a rebuild for a node with broken links changed nothing. |
 | A slow node | Under 0.01 | An `index` that was cancelled and begun again. |
 
-The first row predates [the fix for lost files](../bugs/one-lost-file-cost-a-node.md), and the search was not repeated.
+The first row predates [the fix for lost files](../bugs/one-lost-file-cost-a-node.md), which did not end such cases.
+A second search took jobs of two to five regions, and only a slow node, a lost file, or a host that none can reach. Of 2,024, a lost file took 10 over the limit, by up to 0.50, and such a host 10, by up to 0.54.
+With that fix switched off, and on partly other cases, the worst were 0.68 and 0.61. We did not try to mend these.
 
 We tried giving up the state that a task writes on a node which no longer holds its inputs. That mended two of the first four, and passed every simulated test.
 On a real cluster with a broken link it then ran one `measure` 936 times, and the job never ended. Probably a real task need not read every input, as a simulated one does, and so seemed to have lost one. We took it out again.
@@ -63,6 +65,21 @@ The second loss here is the host that has just rebuilt the first one's region. T
 
 So the usual plan cannot fit three rebuilds, but a plan on half of the hosts did fit this case. We did not make that the default: every job on a small cluster would leave half of its hosts idle, and a third loss would pass the limit all the same.
 A lower `--max-replication` buys that room.
+
+## The fall to one region
+
+29 of [the sweep's](forecast-sweep.md) 210 jobs got one region, where 91b70f1 gave 22. We ran five of the new ones with fixed regions, in one process. Each cell is `r × (1 + 1 / R)`, the cost after one late loss.
+
+| Seed | 2 regions | 3 | 4 | 9 |
+|---|---|---|---|---|
+| 1129 | 2.24 | 2.46 | 2.60 | 3.07 |
+| 1079 | 1.64 | 1.83 | 1.90 | 2.45 |
+| 1127 | 1.65 | 1.79 | 1.86 | 2.14 |
+| 1168 | 1.71 | 1.51 | 1.51 | 1.82 |
+| 1192 | 1.79 | 1.77 | 1.78 | 1.96 |
+
+So one region was forced for the first, and the others could have had four. The forecast's margin explains a part. But for 1127 and 1192 the draft of two regions took the direct exchange, at 1.42 and 1.32, which has no room for a lost host.
+`make` in `choose/planner.rs` asks for that room only where racks are named. To ask for it always is the next thing to try. It costs only time as it is.
 
 ## Waiting for a host
 
