@@ -12,7 +12,7 @@ from pathlib import Path
 from .campaign import can_make_sandboxes, judge, run_campaign
 from .client import Client
 from .history import History
-from .plant import BUGS, is_caught
+from .plant import BUGS, RUNS, is_caught
 from .points import Points
 from .reshaping import FIRST_RESHAPED_SEED
 from .run import PATIENCE_SECONDS, run_against, run_in_sandbox
@@ -38,7 +38,7 @@ def campaign(args: argparse.Namespace) -> bool:
 
 
 def plant(args: argparse.Namespace) -> bool:
-    missed = [bug for bug in args.bug or BUGS if not is_caught(bug, args.out)]
+    missed = [bug for bug in args.bug or BUGS if not is_caught(bug, args.out, args.parallel)]
     return not missed
 
 
@@ -96,6 +96,7 @@ def parser() -> argparse.ArgumentParser:
     sub = command(plant, "show that the check catches bugs planted in a scratch copy")
     sub.add_argument("--bug", action="append", choices=BUGS, help="default: all")
     sub.add_argument("--out", type=absolute, default="target/planted")
+    sub.add_argument("--parallel", type=int, default=RUNS, help="runs at once")
 
     sub = command(against, "clients and checker alone, on a cluster that someone else breaks and heals")
     sub.add_argument("cluster", type=absolute, help="its cluster.toml")

@@ -54,7 +54,7 @@ def seeds_with(action: str | None, first: int) -> list[int]:
     return list(itertools.islice(filter(uses, itertools.count(first, 2)), RUNS))
 
 
-def is_caught(bug: str, out: Path) -> bool:
+def is_caught(bug: str, out: Path, parallel: int) -> bool:
     """Plants the bug in the last commit. Each of a few runs has its chance, and one must take it."""
     (action, promises, first), source, site = BUGS[bug], out / "source", out / bug / "site"
     if not source.exists():
@@ -70,7 +70,7 @@ def is_caught(bug: str, out: Path) -> bool:
         print(f"{bug}, seed {seed}: {found or 'not caught'}", flush=True)
         return found is not None
 
-    with ThreadPoolExecutor(RUNS) as pool:
+    with ThreadPoolExecutor(parallel) as pool:
         caught = sum(pool.map(run, range(RUNS), seeds_with(action, first)))
     print(f"{bug}: caught in {caught} of {RUNS} runs", flush=True)
     return caught > 0
