@@ -91,7 +91,7 @@ class Story:
         job = f"{self._dataset}-after"
         self._kestrel("run", self._dataset, "--job", job, "--k", 2)
         owed = pa.concat_tables(self._table(*batch).drop_columns("vector") for batch in self._live.values())
-        self._compare("the dataset", _hash(owed), self._export(job, owed.column_names)[0])
+        self._compare("the dataset", hash_rows(owed), self._export(job, owed.column_names)[0])
         self._kestrel("delete", job)
         self._kestrel("drop", self._dataset, *self._listed())
         time.sleep(MAINTENANCE_SECONDS)
@@ -157,7 +157,7 @@ class Story:
             if (done := self._kestrel("export", job, out := Path(folder, "out"))).returncode:
                 return done.stderr, []
             report = json.loads((out / "_report.json").read_text())
-            return _hash(pq.read_table(out, columns=columns)), report["batch_folders"]
+            return hash_rows(pq.read_table(out, columns=columns)), report["batch_folders"]
 
     def _compare(self, what: str, owed: str, found: str) -> None:
         self._history.note("adoption", what, owed=owed, found=found)
@@ -169,5 +169,5 @@ class Story:
         return self._until(f"kestrel {arguments}", attempt).stdout
 
 
-def _hash(table: pa.Table) -> str:
+def hash_rows(table: pa.Table) -> str:
     return hashlib.sha256(json.dumps(table.sort_by("id").to_pylist()).encode()).hexdigest()[:16]

@@ -110,7 +110,7 @@ class Checker:
 
     def violations(self) -> list[Violation]:
         found = [*self.snapshots(), *self.same_answers(), *self.nothing_lost(), *self.explicit_and_timely()]
-        found += [*self.one_version(), *self.distinct_ids()]
+        found += [*self.one_version(), *self.distinct_ids(), *self.two_copies(), *self.comparisons()]
         for job in self.jobs:
             for rule in (self.exact, self.atomic, self.repeatable, self.stays_stopped, self.finishes):
                 found += rule(job)
@@ -304,6 +304,22 @@ class Checker:
             status = op.got.get("status") or {"nodes": [], "without_a_live_copy": []}
             if status["without_a_live_copy"] and all(node["state"] == "up" for node in status["nodes"]):
                 yield Violation("durable", f"{op}: no node has {status['without_a_live_copy']}")
+
+    def two_copies(self) -> Iterator[Violation]:
+        """A batch that has just been acknowledged has no file on one disk alone, whichever disk is then destroyed."""
+        for census in self.of("lone copies"):
+            for op in self.of("ingest"):
+                lone = [name for name in census.got["files"] if name.split("/")[0] == op.got.get("folder")]
+                if lone and census.start < op.end < census.got["counted_at"]:
+                    yield Violation("durable", f"{op} was acknowledged with {lone} on one host")
+
+    def comparisons(self) -> Iterator[Violation]:
+        """What `successions` read is what was owed."""
+        for op in self.of("comparison"):
+            if op.got["found"] != op.got["owed"]:
+                yield Violation(
+                    op.got["promise"], f"{op}: {op.got['found']}, where {op.got['owed']} was owed"
+                )
 
     def explicit_and_timely(self) -> Iterator[Violation]:
         for op in self.ops:

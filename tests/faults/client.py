@@ -89,7 +89,8 @@ class Client:
                 pa.table({"id": ids.astype(self.points.id_type), "vector": column, **kept}), file.name
             )
             flags = [f"--keep={name}" for name in kept]
-            return self._call("ingest", batch, [self.dataset, file.name, "--batch", f"b{batch}", *flags])
+            arguments = [self.dataset, file.name, "--batch", f"b{batch}", "--json", *flags]
+            return self._call("ingest", batch, arguments, lambda said: {"folder": json.loads(said)["folder"]})
 
     def drop(self, batch: int) -> Op:
         with self.removals.passing():

@@ -6,7 +6,7 @@ import threading
 import time
 from collections import defaultdict
 from collections.abc import Callable, Iterator
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import Future, ThreadPoolExecutor
 from dataclasses import replace
 from functools import partial
 from random import Random
@@ -335,6 +335,7 @@ class Nemesis:
                     stored: Op = workload.persist(store)
                     since = self.history.now()
                     mend.enter_context(actions.power_loss(cluster, everything, rng))
+                self.note_lone_copies(before, stored.start, since)
                 host = self.doom(self.least_spared(before) or rng.choice(cluster.hosts))
                 mend.enter_context(actions.empty_disk(cluster, Victim([host]), rng))
             self._struck.add(fault)
@@ -357,21 +358,26 @@ class Nemesis:
         with self.having(cluster.hosts), self.alone(), contextlib.ExitStack() as no_repair:
             before, since = cluster.holders(), self.history.now()
             with self.failpoints.gate(fault.failpoint):
-                stored = workload.spawn(f"bait-{fault.seed}", store)
+                baits = [workload.spawn(f"bait-{fault.seed}", store)]
                 held = wait_for(lambda: self.failpoints.held(fault.failpoint), RECOVERY_SECONDS / 2)
+                if fault.phase == "ingest" and self._doomed:
+                    baits += self.ingest_until_stored_on(self._doomed, before, fault)
                 # The held process must live to try, and a worker dies with its host or with Ray's head.
                 spared = [host for host in cluster.hosts if any(map(host.owns, held)) or host.pids(RAY_HEAD)]
                 others = [host for host in cluster.hosts if host not in spared] or cluster.hosts
                 if fault.target == "holder":
                     # A batch lies on only two hosts, and replacing any other's disk would test nothing.
-                    new = [hosts for name, hosts in cluster.holders().items() if name not in before]
+                    new = self.new_files(before, "batch-" if fault.phase == "ingest" else "job-").values()
                     others = [host for host in others if any(host in hosts for hosts in new)] or others
                 replaced = []
                 for host in rng.sample(others, min(len(others), rng.choice([1, 2]))):
                     replaced.append(self.replace_disk(host, rng))
                     self.recover()
                 no_repair.enter_context(self.failpoints.gate("repair.before_copy"))
-            stored.result()
+                released = self.history.now()
+            for each in baits:
+                each.result()
+            self.note_lone_copies(before, released, self.history.now())
             replaced.append(self.replace_disk(self.least_spared(before) or rng.choice(cluster.hosts), rng))
             caught = {"failpoint": fault.failpoint, "phase": fault.phase} if held else {}
             self.history.note("fault", fault.action, since, hosts=replaced, **caught)
@@ -381,12 +387,38 @@ class Nemesis:
         with actions.empty_disk(self.cluster, Victim([host := self.doom(host)]), rng):
             return host.name
 
+    def ingest_until_stored_on(self, host: Host, old_files: dict, fault: Fault) -> list[Future]:
+        """Starts ingests until one has a file on the only host whose disk may be replaced. The caller holds them."""
+        ingests: list[Future] = []
+
+        def is_there() -> bool:
+            return any(host in hosts for hosts in self.new_files(old_files, "batch-").values())
+
+        while not is_there() and len(ingests) < len(self.cluster.hosts):
+            name, held = f"bait-{fault.seed}-{len(ingests)}", len(self.failpoints.held(fault.failpoint))
+            ingests.append(self.workload.spawn(name, lambda client, _: self.workload.ingest_once(client)))
+            wait_for(lambda held=held: len(self.failpoints.held(fault.failpoint)) > held, CATCH_SECONDS)
+        return ingests
+
+    def new_files(self, old_files: dict, prefix: str = "") -> dict[str, set[Host]]:
+        """The holders of each batch's or result's file that is not among the old."""
+        return {
+            name: hosts
+            for name, hosts in self.cluster.holders().items()
+            if name not in old_files and name.startswith(prefix) and name.endswith(".parquet")
+        }
+
     def least_spared(self, old_files: dict) -> Host | None:
         """A host with the only copy of a new batch or result file, if there is one."""
-        for name, hosts in self.cluster.holders().items():
-            if name not in old_files and name.endswith(".parquet") and len(hosts) == 1:
-                return hosts.pop()
-        return None
+        return next((hosts.pop() for hosts in self.new_files(old_files).values() if len(hosts) == 1), None)
+
+    def note_lone_copies(self, old_files: dict, since: float, counted_at: float) -> None:
+        """No disk was lost between these times, so a batch that was acknowledged then must be on two.
+
+        Destroying a disk does not always show that: it may have to be the doomed host's, or have another client's upload.
+        """
+        lone = [name for name, hosts in self.new_files(old_files).items() if len(hosts) == 1]
+        self.history.note("lone copies", since=since, counted_at=counted_at, files=lone)
 
     def depose(self, fault: Fault, rng: Random) -> None:
         """Pauses a coordinator on the brink of its commit until another takes over, then lets it try.

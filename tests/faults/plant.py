@@ -11,6 +11,9 @@ from . import schedule
 from .campaign import REPOSITORY, run_seed
 from .cluster import LEASE_SECONDS
 from .machines import sh
+from .reshaping import FIRST_RESHAPED_SEED
+from .run import family_of
+from .successions import FIRST_SUCCESSION_SEED
 
 SEGMENTED = schedule.FIRST_SEGMENTED_SEED
 BUGS = {
@@ -29,6 +32,10 @@ BUGS = {
     "unchecked-collisions": ("repeated id", {"distinct ids"}, SEGMENTED),
     "trusted-relay": ("empty folder", {"exact", "survives one fault"}, 1002),
     "founded-again": ("exodus", {"durable", "included", "recovers"}, 2002),
+    "trusted-silence": ("notice beside a dead host", {"durable"}, FIRST_SUCCESSION_SEED),
+    "deleted-first": ("abandon a replacement", {"durable"}, FIRST_SUCCESSION_SEED),
+    "reordered-adoption": ("adopt overlapping batches", {"same answer"}, FIRST_SUCCESSION_SEED),
+    "trusted-leaver": ("wave of notices", {"durable", "recovers"}, FIRST_RESHAPED_SEED),
 }
 RUNS = 4
 
@@ -46,7 +53,8 @@ def seeds_with(action: str | None, first: int) -> list[int]:
     """The first seeds that use this fault or phase, and no other at the same time."""
 
     def uses(seed: int) -> bool:
-        plan = schedule.draw(seed, LEASE_SECONDS)
+        draw, _ = family_of(seed)
+        plan = draw(seed, LEASE_SECONDS)
         return action is None or any(
             action in (each.action, each.phase) for each in (*plan.faults, plan.closing)
         )

@@ -35,8 +35,8 @@ def is_reshaped(seed: int) -> bool:
     return seed >= FIRST_RESHAPED_SEED
 
 
-def draw(seed: int, lease_seconds: float) -> Schedule:
-    """The `CHANGES` in any order. In odd seeds, each comes with a blow to one host."""
+def draw(seed: int, lease_seconds: float, changes: list[str] = CHANGES) -> Schedule:
+    """The changes in any order. In odd seeds, each comes with a blow to one host."""
     rng, one_at_a_time = Random(f"{seed} reshaping"), seed % 2 == 0
     # A region that has segments has no `home`.
     stages = [point for point in STAGE_POINTS if point not in (*SLOW_PARTS, *around("home"))]
@@ -54,7 +54,7 @@ def draw(seed: int, lease_seconds: float) -> Schedule:
         )
 
     faults = []
-    for change in rng.sample(CHANGES, len(CHANGES)):
+    for change in rng.sample(changes, len(changes)):
         faults += [fault(change)] if one_at_a_time else [fault(change), fault(rng.choice(BLOWS))]
     return Schedule(one_at_a_time, faults, schedule.closing_fault(seed))
 

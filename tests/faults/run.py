@@ -5,7 +5,7 @@ from collections.abc import Callable
 from pathlib import Path
 from random import Random
 
-from . import interruptions, reshaping, schedule
+from . import interruptions, reshaping, schedule, successions
 from .client import Client
 from .cluster import IMPATIENT_WITH_DISKS, LEASE_SECONDS, Cluster, Stuck
 from .history import History
@@ -21,6 +21,8 @@ PART_SECONDS = 0.3
 
 def family_of(seed: int) -> tuple[Callable[[int, float], schedule.Schedule], type[Nemesis]]:
     """What draws the seed's faults, and what carries them out."""
+    if successions.has_successions(seed):
+        return successions.draw, successions.SuccessionNemesis
     if reshaping.is_reshaped(seed):
         return reshaping.draw, reshaping.Reshaper
     if interruptions.is_interrupted(seed):

@@ -298,3 +298,19 @@ def test_no_job_may_leave_out_a_batch_even_amid_a_restore(story):
 def test_no_job_may_change_its_rows_even_amid_a_restore(story):
     story.run().export(0).ingest(1).op("restore", span=(7, 20)).run().export(0, 1)
     assert "repeatable" in story.broken()
+
+
+@pytest.mark.parametrize(
+    ("folder", "end", "broken"),
+    [("mine", 11, {"durable"}), ("other", 11, set()), ("mine", 9, set()), ("mine", 12.5, set())],
+)
+def test_a_batch_is_on_two_disks_when_it_is_acknowledged(story, folder, end, broken):
+    story.op("ingest", 1, span=(8, end), got={"folder": "mine"})
+    story.op("lone copies", span=(10, 13), got={"counted_at": 12, "files": [f"{folder}/shard.parquet"]})
+    assert story.broken() == broken
+
+
+@pytest.mark.parametrize(("found", "broken"), [("old", set()), ("new", {"same answer"})])
+def test_a_succession_gives_the_rows_that_are_owed(story, found, broken):
+    story.op("comparison", got={"promise": "same answer", "owed": "old", "found": found})
+    assert story.broken() == broken
