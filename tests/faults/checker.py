@@ -308,9 +308,10 @@ class Checker:
     def two_copies(self) -> Iterator[Violation]:
         """A batch that has just been acknowledged has no file on one disk alone, whichever disk is then destroyed."""
         for census in self.of("lone copies"):
-            for op in self.of("ingest"):
+            dropped = {op.subject for op in self.of("drop") if op.start < census.end}
+            for op in (op for op in self.of("ingest") if op.subject not in dropped):
                 lone = [name for name in census.got["files"] if name.split("/")[0] == op.got.get("folder")]
-                if lone and census.start < op.end < census.got["counted_at"]:
+                if lone and census.start <= op.start and op.end <= census.got["counted_at"]:
                     yield Violation("durable", f"{op} was acknowledged with {lone} on one host")
 
     def comparisons(self) -> Iterator[Violation]:

@@ -374,10 +374,9 @@ class Nemesis:
                     replaced.append(self.replace_disk(host, rng))
                     self.recover()
                 no_repair.enter_context(self.failpoints.gate("repair.before_copy"))
-                released = self.history.now()
             for each in baits:
                 each.result()
-            self.note_lone_copies(before, released, self.history.now())
+            self.note_lone_copies(before, since, self.history.now())
             replaced.append(self.replace_disk(self.least_spared(before) or rng.choice(cluster.hosts), rng))
             caught = {"failpoint": fault.failpoint, "phase": fault.phase} if held else {}
             self.history.note("fault", fault.action, since, hosts=replaced, **caught)
@@ -413,7 +412,7 @@ class Nemesis:
         return next((hosts.pop() for hosts in self.new_files(old_files).values() if len(hosts) == 1), None)
 
     def note_lone_copies(self, old_files: dict, since: float, counted_at: float) -> None:
-        """No disk was lost between these times, so a batch that was acknowledged then must be on two.
+        """Any loss between these times has been repaired, so a batch that was ingested then must be on two disks.
 
         Destroying a disk does not always show that: it may have to be the doomed host's, or have another client's upload.
         """

@@ -4,9 +4,7 @@ They have the hosts of `reshaping`. The results and batches that they compare ar
 steady clients' history does not change.
 """
 
-import json
 import tempfile
-from dataclasses import replace
 from functools import partial
 from pathlib import Path
 from random import Random

@@ -301,13 +301,19 @@ def test_no_job_may_change_its_rows_even_amid_a_restore(story):
 
 
 @pytest.mark.parametrize(
-    ("folder", "end", "broken"),
-    [("mine", 11, {"durable"}), ("other", 11, set()), ("mine", 9, set()), ("mine", 12.5, set())],
+    ("folder", "span", "broken"),
+    [
+        ("mine", (10, 11), {"durable"}),
+        ("other", (10, 11), set()),
+        ("mine", (9, 11), set()),
+        ("mine", (10, 12.5), set()),
+    ],
 )
-def test_a_batch_is_on_two_disks_when_it_is_acknowledged(story, folder, end, broken):
-    story.op("ingest", 1, span=(8, end), got={"folder": "mine"})
+def test_a_batch_is_on_two_disks_when_it_is_acknowledged(story, folder, span, broken):
+    story.op("ingest", 1, span=span, got={"folder": "mine"})
     story.op("lone copies", span=(10, 13), got={"counted_at": 12, "files": [f"{folder}/shard.parquet"]})
     assert story.broken() == broken
+    assert not story.op("drop", 1, span=(12.6, 14)).broken()
 
 
 @pytest.mark.parametrize(("found", "broken"), [("old", set()), ("new", {"same answer"})])
