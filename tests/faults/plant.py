@@ -32,7 +32,7 @@ BUGS = {
     "unchecked-collisions": ("repeated id", {"distinct ids"}, SEGMENTED),
     "trusted-relay": ("empty folder", {"exact", "survives one fault"}, 1002),
     "founded-again": ("exodus", {"durable", "included", "recovers"}, 2002),
-    "trusted-silence": ("notice beside a dead host", {"durable"}, FIRST_SUCCESSION_SEED),
+    "trusted-silence": ("notice beside a silent host", {"durable"}, FIRST_SUCCESSION_SEED),
     "deleted-first": ("abandon a replacement", {"durable"}, FIRST_SUCCESSION_SEED),
     "reordered-adoption": ("adopt overlapping batches", {"same answer"}, FIRST_SUCCESSION_SEED),
     "trusted-leaver": ("wave of notices", {"durable", "recovers"}, FIRST_RESHAPED_SEED),

@@ -24,7 +24,7 @@ from .nemesis import Nemesis, wait_for
 from .schedule import Fault, Schedule
 
 FIRST_SUCCESSION_SEED = 10 * 10**9
-SUCCESSIONS = ["notice beside a dead host", "abandon a replacement", "adopt overlapping batches"]
+SUCCESSIONS = ["notice beside a silent host", "abandon a replacement", "adopt overlapping batches"]
 #: Six batches that are adopted in a random order have the right one in one run of 720.
 OVERLAPPING_BATCHES = 6
 
@@ -48,18 +48,17 @@ class SuccessionNemesis(Nemesis):
 class Successions(reshaping.Changes):
     """Each public method carries out the succession of its name."""
 
-    def notice_beside_a_dead_host(self, fault: Fault, rng: Random) -> None:
-        """Two hosts hold most files. One dies, and the other gets notice while the first still has its lease.
+    def notice_beside_a_silent_host(self, fault: Fault, rng: Random) -> None:
+        """Two hosts hold most files. One gets notice, and hears nothing from the other, which keeps its lease.
 
         Both then lose their disks, so only what was handed over is left.
         """
         cluster = self._cluster
-        dead, leaving = pair = rng.sample(cluster.hosts[CONTROL_HOSTS:], 2)
-        # A running job would keep the second host until the lease had ended.
-        with self._whole(fault), self._nemesis.alone():
+        silent, leaving = pair = rng.sample(cluster.hosts[CONTROL_HOSTS:], 2)
+        with self._whole(fault):
             self._store_a_batch_on(pair)
             with (
-                actions.kill_host(cluster, Victim([dead]), rng),
+                silent.dropping(f"ip saddr {leaving.address}", f"ip daddr {leaving.address}"),
                 actions.notice(cluster, Victim([leaving]), rng),
             ):
                 pass
