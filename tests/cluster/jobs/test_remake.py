@@ -67,6 +67,16 @@ def test_it_is_not_made_from_a_batch_that_was_dropped(rig):
         run(rig, "dropped")
 
 
+def test_it_is_not_made_from_a_dropped_batch_that_has_only_its_kept_columns_left(rig):
+    committed(rig, "hollow")
+    (batch,) = rig.client.batches("hollow")
+    rig.client.drop("hollow", "first")
+    lose_every_copy(rig, batch.folder, "/shard-")
+    lose_a_file(rig, "hollow")
+    with pytest.raises(errors.DataLostError, match="kestrel delete hollow"):
+        run(rig, "hollow")
+
+
 def test_it_is_not_made_if_its_scores_are_of_the_first_definition(rig):
     committed(rig, "earlier")
     del (report := rig.client.result("earlier").report)["score_definition"]

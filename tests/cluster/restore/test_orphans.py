@@ -104,9 +104,9 @@ def story(rig):
     story, backup = Story(rig), rig.folder / "backup"
     for dataset in ("again", "other", "renamed", "reshaped", "away", "rerun", "taken", "reused"):
         story.ingest(dataset, "old")
-    for dataset in ("same", "corrected", "spare", "early"):
+    for dataset in ("same", "corrected", "spare", "early", "recalled", "shaded"):
         story.ingest(dataset, "old", card="c")
-    for dataset in ("same", "corrected", "spare", "rerun"):
+    for dataset in ("same", "corrected", "spare", "rerun", "recalled", "shaded"):
         story.run(dataset, f"{dataset}-1")
     for dataset in ("unseen", "hidden"):
         # A second batch keeps the dataset, so that the next is placed on other nodes.
@@ -140,6 +140,8 @@ def story(rig):
         "reshaped": {"name": "c", "dim": 4},
         "same": {"card": "c"},
         "spare": {"card": "c"},
+        "recalled": {"card": "c"},
+        "shaded": {"card": "c"},
         "corrected": {"card": "d"},
     }
     for dataset, change in changes.items():
@@ -152,7 +154,16 @@ def story(rig):
     drop(rig.etcd, "twice", ["b"])
     story.ingest("twice", "second", card="d")
     rig.kestrel("delete", "rerun-1")
-    for job in ("same-2", "corrected-2", "late-1", "rerun-1", "taken-1", "unseen-2"):
+    for job in (
+        "same-2",
+        "corrected-2",
+        "late-1",
+        "rerun-1",
+        "taken-1",
+        "unseen-2",
+        "recalled-2",
+        "shaded-2",
+    ):
         story.run(job.split("-")[0], job, k=4)
     story.run("rerun", "retried")
     story.collect()
@@ -207,6 +218,18 @@ def test_a_second_copy_is_kept_for_the_result_that_reads_it(story):
     assert story.reads_as_before("same-1") and story.reads_as_before("same-2")
     story.run("same", "same-3")
     assert len(story.exports["same-3"]) == 200
+
+
+def test_both_results_keep_their_columns_if_the_nodes_remember_the_drop_of_the_first_copy(story):
+    assert story.orphans("discard", "recalled new", check=False).returncode == 4
+    reply = story.orphans("adopt", "recalled new", check=False)
+    assert reply.returncode == 4 and "kestrel drop recalled b" in reply.stderr
+    story.drop("recalled")
+    story.orphans("adopt", "recalled new", "recalled-2")
+    story.collect()
+    assert story.reads_as_before("recalled-1") and story.reads_as_before("recalled-2")
+    story.run("recalled", "recalled-3")
+    assert len(story.exports["recalled-3"]) == 200
 
 
 def test_other_kept_values_are_no_second_copy(story):
@@ -294,6 +317,16 @@ def test_kept_columns_are_no_second_copy_while_a_node_that_is_down_may_have_thei
     assert story.reads_as_before("unseen-2")
 
 
+def test_the_successor_of_a_remembered_drop_stays_for_a_result_that_only_a_node_that_is_down_has(story):
+    story.hide("shaded-2", ["node5"])
+    replies = [story.orphans(action, "shaded new", check=False) for action in ("adopt", "discard")]
+    story.drop("shaded")
+    story.bring_back("shaded-2")
+    assert all(reply.returncode for reply in replies), replies
+    story.rig.until(lambda: not story.orphans("adopt", "shaded new", check=False).returncode)
+    assert story.reads_as_before("shaded-1") and story.reads_as_before("shaded-2")
+
+
 def test_a_copy_does_not_displace_kept_columns_that_are_only_out_of_reach(story):
     holders = next(iter(story.rig.listed(story.folders["hidden old"]).values()))
     story.hide("hidden-1", holders)
@@ -322,13 +355,14 @@ def test_a_drop_spares_kept_columns_until_the_nodes_have_told_of_their_orphans(s
 @pytest.fixture(scope="module")
 def twins(start_module_rig):
     """Each dataset has a batch `a`, and an orphan of a batch `b`. In some, the backup has an earlier copy of `b`."""
-    rig, earlier = start_module_rig(3), ("left", "revived", "fast", "mended")
+    rig, earlier = start_module_rig(3), ("left", "revived", "fast", "mended", "pinned")
     names = (*earlier, "repeated", "damaged", "lost", "slow", "read")
     story, backup = Story(rig), rig.folder / "backup"
     story.ingest_each(names, "base", name="a", first_id=1000, card="c")
     story.ingest_each(earlier, "old", card="c")
     story.misdate("fast", "2999")
-    story.run("left", "left-1")  # Its kept columns hold that copy on the disks.
+    for dataset in ("left", "pinned"):
+        story.run(dataset, f"{dataset}-0")  # Its kept columns hold that copy on the disks.
     rig.kestrel("backup", backup)
     for dataset in earlier:
         drop(rig.etcd, dataset, ["b"])
@@ -342,10 +376,13 @@ def twins(start_module_rig):
     return story
 
 
-@pytest.mark.parametrize("dataset", ["revived", "fast", "damaged", "lost"])
+@pytest.mark.parametrize("dataset", ["revived", "fast", "pinned", "damaged", "lost"])
 def test_an_orphan_is_still_wanted_after_the_drop_of_a_copy_that_could_not_stand_for_it(twins, dataset):
-    """Two copies were dropped before the orphan was ingested. The others go because `adopt` or `status` asks for that."""
+    """Three copies were dropped before the orphan was ingested. The others go because `adopt` or `status` asks for that."""
     rig, orphan = twins.rig, twins.folders[f"{dataset} orphan"]
+    if dataset == "pinned":  # The old copy is whole, but the nodes remember its drop.
+        reply = twins.orphans("discard", orphan, check=False)
+        assert reply.returncode == 4 and "last copy" in reply.stderr
     if dataset == "damaged":
         twins.ingest(dataset, "twin", card="c")
         twins.lose("damaged twin")

@@ -1,5 +1,6 @@
 """After a restore, a live batch with an orphan's name and points does not always stand for it."""
 
+import pyarrow.parquet as pq
 import pytest
 from kestrel import errors
 from kestrel.cluster.catalog import keys, pins
@@ -19,7 +20,8 @@ def test_an_orphan_stays_for_its_result_and_outlasts_its_revived_predecessor(sta
     rig.until(lambda: (rig.config.nodes["node0"].dir / "removed" / dropped).exists())
     ingest = ("ingest", "cards", rig.parquet(100), "--batch=monday")
     rig.kestrel(*ingest)
-    result = rig.client.run("cards", "night", 3).record.folder
+    result = rig.client.run("cards", "night", scores=True).record.folder
+    rig.kestrel("export", "night", tmp_path / "before")
     rig.until(lambda: (rig.config.nodes["node0"].dir / "labels" / f"{result}.sealed").exists())
 
     rig.kestrel("restore", tmp_path / "backup", "--overwrite")
@@ -84,3 +86,7 @@ def test_an_adopted_result_holds_its_batch_through_a_remake(restored):
     rig.kestrel("verify", "night", "--here")
     rig.client.delete("night")
     rig.until(lambda: orphans["cards"] not in rig.folders_on_disks())
+    rig.cluster.wait_for(lambda status: all(node["worker_pid"] for node in status["nodes"]))
+    rig.kestrel("verify", "night")
+    rig.kestrel("export", "night", tmp_path / "after")
+    assert pq.read_table(tmp_path / "after") == pq.read_table(tmp_path / "before")
