@@ -72,6 +72,8 @@ pub struct Machine {
     /// The worker is stopped, while the store answers.
     pub is_hung: bool,
     pub is_slow: bool,
+    /// It has half of its core.
+    pub is_half_speed: bool,
     /// Its tasks get so little of the core that its CPU time is like an idle worker's.
     pub is_starved: bool,
     /// A task has computed since the meters were read.
@@ -338,6 +340,7 @@ impl Machines {
         for (node, machine) in self.all.iter_mut().enumerate() {
             if machine.answers() && !machine.is_hung {
                 let mut budget = seconds * core_share * if machine.is_slow { 0.1 } else { 1.0 };
+                budget *= if machine.is_half_speed { 0.5 } else { 1.0 };
                 budget *= if machine.is_starved { 0.03 } else { 1.0 };
                 if let Some(task) = machine.running.iter().find(|task| task.waits_until <= now) {
                     let serial = SERIAL_SHARES[usize::from(task.assignment.stage.width != Width::Parts)];

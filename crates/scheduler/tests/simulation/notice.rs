@@ -150,6 +150,19 @@ fn a_tenth_of_the_hosts_cost_at_most_a_quarter_more_time_where_helpers_can_do_le
     assert!(ratio <= 1.25, "the job took {ratio} times as long");
 }
 
+#[test]
+fn one_host_of_forty_that_has_notice_or_is_drained_wastes_under_a_five_hundredth_of_the_cpu_time() {
+    let model = connected(40, Some(2.0));
+    let calm = World::lifelike(&model, 1, 0).run(&[]).unwrap();
+    for seconds in [Some(NOTICE_SECONDS), None] {
+        let leave = Leave { host: 29, at: start_of(&calm, Stage::Match) + 2.0, seconds };
+        let report = run(World::lifelike(&model, 1, 0), &[leave], &[]).0.unwrap();
+        assert!(report.replication < 2.0, "{}", report.replication);
+        let wasted = report.cpu_seconds_redone / calm.cpu_seconds;
+        assert!(wasted < 0.002, "{wasted} of the CPU time was redone, with a notice of {seconds:?}");
+    }
+}
+
 fn small(limit: Option<f64>) -> Model {
     let mut model = connected(8, limit);
     model.hardness = 6.0;

@@ -386,3 +386,17 @@ fn a_node_never_has_two_tasks_that_together_exceed_its_memory() {
     (model.hardness, model.is_memory_tight, model.spec.worker_memory_bytes) = (5.0, true, 4 << 30);
     run(&model, 3, &[forever(Trouble::Destroy, 2)]);
 }
+
+/// An aim for speed that is not met.
+#[test]
+#[should_panic(expected = "times the ideal")]
+fn two_hosts_of_eight_at_half_speed_cost_at_most_a_fifth_more_than_their_share() {
+    let model = connected(8, Some(2.0));
+    let calm = World::lifelike(&model, 1, 0).run(&[]).unwrap();
+    let mut world = World::lifelike(&model, 1, 0);
+    world.machines.all[6..].iter_mut().for_each(|machine| machine.is_half_speed = true);
+    let report = world.run(&[]).unwrap();
+    let ratio = report.seconds / (calm.seconds * 8.0 / 7.0);
+    assert!(report.replication < 2.0 && ratio < 1.5, "{ratio} is worse than the known miss");
+    assert!(ratio < 1.2, "the job took {ratio} times the ideal");
+}
