@@ -48,8 +48,8 @@ def run(client: Client, job: str, options: dict, persist: Callable) -> None:
     """Records one job on that dataset and one on its files, and whether each could be read afterwards."""
     start, flags = client.history.now(), [f"--{name}={value}" for name, value in options.items()]
 
-    def record(ran: Op, is_readable: bool, verb: str) -> None:
-        names_the_id = f"id {client.points.batch(0)[0][7]} {verb}" in ran.stderr
+    def record(ran: Op, is_readable: bool, wording: str) -> None:
+        names_the_id = wording.format(client.points.batch(0)[0][7]) in ran.stderr
         got, end = {"is_readable": is_readable, "names_the_id": names_the_id}, client.history.now()
         client.history.add(
             Op("repeated id", None, start, end, ran.outcome, options, got, client.name, ran.stderr)
@@ -57,9 +57,9 @@ def run(client: Client, job: str, options: dict, persist: Callable) -> None:
 
     with unrecorded(client) as (send, folder):
         ran = persist(lambda: send("run", DATASET, "--job", job, *flags))
-        record(ran, send("export", job, folder / "out").ok, "appears")
+        record(ran, send("export", job, folder / "out").ok, "id {} appears")
     # No fault may catch this process in place of a worker.
     environment = {name: value for name, value in client.environment.items() if name != "KESTREL_FAILPOINTS"}
     with unrecorded(replace(client, environment=environment)) as (send, folder):
         ran = send("knn", *write_batches(client, folder), folder / "out", "--regions=3")
-        record(ran, (folder / "out").exists(), "")
+        record(ran, (folder / "out").exists(), "repeats id {},")
