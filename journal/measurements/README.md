@@ -51,4 +51,5 @@ These are in order of time. The first five ran `cards`, with the earlier exchang
 | [exceptions-in-the-documents](exceptions-in-the-documents.md) | Where did the documents promise less, or disagree? | 39 places, each mended, unavoidable or open. | Yes. |
 | [checks-of-every-promise](checks-of-every-promise.md) | Do all the promises hold after the fixes? | Five checks, their finds, and the leads that are left. | For the commits that it names. |
 | [checks-of-losses-and-answers](checks-of-losses-and-answers.md) | Do the fixes for losses and wrong answers hold, and what did they cost? | Nine checks, their finds, and the leads that are left. | For the commits that it names. |
+| [do-the-tests-bite](do-the-tests-bite.md) | Does the fault check catch every planted bug, and are changed tests as strict as before? | All eighteen are caught, once the check was mended. Weakened tests are restored, and one aim for speed is missed. | For the commit that it names. |
 | [checks-of-nights-and-replication](checks-of-nights-and-replication.md) | Do the fixes for stopped nights and replication hold, and what did they cost? | Eight checks, their finds, and the leads that are left. | For the commits that it names. |

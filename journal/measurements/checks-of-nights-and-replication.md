@@ -47,7 +47,7 @@ All 147 scripts for losses, wrong answers, hangs, replication and other promises
 
 ## Older tests that changed
 
-Independent readers called these less strict:
+Independent readers called these less strict. [A later entry](do-the-tests-bite.md#older-tests) says which have been restored.
 
 - `notice_halves_the_cost_of_a_tenth_of_the_hosts_where_helpers_can_do_least` had lost its limit, and the recorded full load's rebuild its bound of two fifths. Both were met only by passing the limit. They are back as they were, and expected to fail.
 - The test of a cut link left the scouts' bytes out. It has its old bound again, on all bytes, beside the tighter one.

@@ -71,6 +71,8 @@ The replay of `1200m-400-machines-one-lost` ran at `2aac4b7`, with `--rack 20 --
 
 ## Smaller trials, on four shared cores
 
+Those that failed or were not staged were [run again later](do-the-tests-bite.md#the-trials-of-racks-notice-and-uneven-machines).
+
 | Trial | Outcome |
 |---|---|
 | A job on 1.5M points is cancelled at 83% of a calm one's CPU time, and run again. | The second run used 10% of that time, and had the same digest. |

@@ -34,6 +34,10 @@ def test_an_orphan_stays_for_its_result_and_outlasts_its_revived_predecessor(sta
     assert [batch.folder for batch in rig.client.batches("loans")] == [successor]
     rig.wait_for_a_collection("node0")
     rig.kestrel("verify", "night", "--here")
+    rig.cluster.wait_for(lambda status: all(node["worker_pid"] for node in status["nodes"]))
+    rig.kestrel("verify", "night")
+    rig.kestrel("export", "night", tmp_path / "after")
+    assert pq.read_table(tmp_path / "after") == pq.read_table(tmp_path / "before")
 
 
 @pytest.fixture(scope="module")
@@ -86,7 +90,3 @@ def test_an_adopted_result_holds_its_batch_through_a_remake(restored):
     rig.kestrel("verify", "night", "--here")
     rig.client.delete("night")
     rig.until(lambda: orphans["cards"] not in rig.folders_on_disks())
-    rig.cluster.wait_for(lambda status: all(node["worker_pid"] for node in status["nodes"]))
-    rig.kestrel("verify", "night")
-    rig.kestrel("export", "night", tmp_path / "after")
-    assert pq.read_table(tmp_path / "after") == pq.read_table(tmp_path / "before")
