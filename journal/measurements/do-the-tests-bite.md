@@ -52,7 +52,7 @@ These are the five of [an earlier entry](lost-racks-and-hosts.md#smaller-trials-
 | The adopted result was not exported | Less strict. It has its scores, its export and the cluster's `verify` again, and the rows are compared |
 | The short pause and the lost rack ran only in the simulation | `test_room_for_one_fault.py` has both on real clusters. At `91b70f1` they fail, with 2.35 for a limit of 2, and 1.84 for 1.8. Now they give 1.54 and 1.59 |
 | The test of a cut link leaves out the scouts' bytes | Less strict. It now has its former bound too, on all bytes |
-| `notice.rs` | The test that notice halves the cost lost its limit, which is less strict. With the limit, notice leaves 0.501 of the cost. The new bound on replication is stricter |
+| `notice.rs` | The test that notice halves the cost lost its limit, which is less strict. With the limit, notice left 0.501 of the cost, and that test is back, expected to fail. The new bound on replication is stricter |
 | `light.rs`, `racks.rs`, `world.rs` | As strict or stricter, but for that cut link. An exemption for scouts is gone, a test is added, and the world tells the schedule of a returning node's files |
 | `test_supervision.py` | As strict. It passes over only threads that have ended |
 | `test_failing_disks.py` | As strict. It repeats the blow until the disk is dead, and asserts the same |
@@ -62,3 +62,5 @@ These are the five of [an earlier entry](lost-racks-and-hosts.md#smaller-trials-
 | The model of random nights no longer copies the script's rule | Stricter on which rows must be listed. It allows a late list, of exactly the right cards, after a mend that adds no row |
 | Expected failures for `1.10` after `1.1`, a mirrored input without a digest, and an empty last row | These were removed or now assert what Kestrel does. The behaviours were not mended |
 | Expected failures for rows without ids, a rack of two, and a restore by an old file | They now pass, and assert as much or more. The rack's test first waits for the members' pledges, so it does not cover a loss before those |
+| The simulation's check of memory, the planner's test of disks, and the rebuild in two fifths of the time | Restored. The planner's allows exactly one warning, on replication, and the rebuild's is expected to fail |
+| The next search at hand, and the time of the replay with four losses | Their bounds are unchanged, but they passed at `91b70f1` and are now expected to fail. Both are aims for speed |
