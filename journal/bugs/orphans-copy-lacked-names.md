@@ -7,6 +7,7 @@
 **Cause.** Both are in the label, which `discard` deletes.
 
 **Fix.** The copy has a column for each named feature too, and the command prints the options that ingest it as it was. `vector` stays for the programs that read it.
+An independent check found that the copy of a matrix passed for one with ids of its own, so `--on-repeat first` dropped its points. Its footer now has a mark that `ingest` reads. `test_second_copies.py` shows it.
 
 **Test.** `test_the_copy_of_a_batch_has_its_features_by_name_and_tells_its_metric` in `tests/cluster/restore/test_as_it_was.py`.
 

@@ -6,7 +6,7 @@
 
 **Cause.** Only holders noted a removal.
 
-**Fix.** One node of each control host notes every removal. It already mirrors the manifests, so it asks only about those that vanish. It forgets a note once that orphan is adopted.
+**Fix.** One node of each control host notes every removal. It already mirrors the manifests, so it asks only about those that vanish. It forgets a note once that orphan is adopted. An independent check had a host that was off meanwhile report the old drop, so a folder that was sealed since the restore is no longer reported.
 
 **What did not work.** Notes on every node were rejected: after a restore, 400 nodes would each report them all. If no disk that saw a removal survives, nothing tells it from data that is wanted.
 

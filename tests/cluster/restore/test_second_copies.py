@@ -1,9 +1,13 @@
 """After a restore, a live batch with an orphan's name and points does not always stand for it."""
 
+from dataclasses import replace
+
+import numpy as np
 import pyarrow.parquet as pq
 import pytest
 from kestrel import errors
 from kestrel.cluster.catalog import keys, pins
+from kestrel.cluster.restore.removals import Removals, was_removed
 
 from tests.cluster.restore.test_across_a_restore import restore
 from tests.cluster.restore.test_replaced_catalog import wait_for_nodes_on
@@ -53,6 +57,7 @@ def restored(start_module_rig):
         rig.client.drop(dataset, "b")
     orphans = {name: rig.client.ingest(name, rows, batch="b", keep="card").folder for name in revived}
     orphans["cards"] = rig.client.ingest("cards", rig.points(100), batch="b").folder
+    orphans["matrix"] = rig.client.ingest("matrix", np.eye(20, dtype=np.float32)).folder
     orphans["night"] = rig.client.run("cards", "night", 3).record.folder
     rig.until((rig.config.nodes["node0"].dir / "labels" / f"{orphans['night']}.sealed").exists)
     restore(rig)
@@ -90,3 +95,22 @@ def test_an_adopted_result_holds_its_batch_through_a_remake(restored):
     rig.kestrel("verify", "night", "--here")
     rig.client.delete("night")
     rig.until(lambda: orphans["cards"] not in rig.folders_on_disks())
+
+
+def test_the_ids_in_the_copy_of_a_matrix_are_still_only_the_numbers_of_its_rows(restored, tmp_path):
+    rig, orphans = restored
+    rig.kestrel("orphans", "copy", orphans["matrix"], tmp_path / "copy")
+    rig.client.ingest("matrices", 2 * np.eye(20, dtype=np.float32))
+    rig.kestrel("ingest", "matrices", tmp_path / "copy")
+    with pytest.raises(errors.JobFailedError, match="only the numbers of its rows"):
+        rig.client.run("matrices", "matrices", 3, on_repeat="first")
+
+
+def test_a_node_that_returns_late_reports_no_drop_of_what_has_been_adopted_since(restored, tmp_path):
+    rig, orphans = restored
+    rig.kestrel("orphans", "adopt", orphans["matrix"])
+    late = Removals(rig.etcd, replace(rig.config.nodes["node0"], name="late", dir=tmp_path))
+    rig.etcd.put(keys.unheard("late"), "")  # It was written off.
+    late.note(orphans["matrix"], "job-deleted")
+    late.report()
+    assert was_removed(rig.etcd, "job-deleted") and not was_removed(rig.etcd, orphans["matrix"])

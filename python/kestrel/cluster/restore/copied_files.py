@@ -9,6 +9,7 @@ import pyarrow.compute as pc
 import pyarrow.parquet as pq
 
 from kestrel.cluster.catalog.manifest import Batch
+from kestrel.cluster.restore import matrix_mark
 from kestrel.io.columns import fold
 from kestrel.io.kept import KEY_NAME, joinable
 from kestrel.io.kept_files import first_row_number
@@ -39,6 +40,8 @@ def as_ingested(folder: Path, batch: Batch) -> None:
         if is_numbered:
             rows = rows.drop_columns("id")
             rows = rows.rename_columns({KEY_NAME: "id"}) if batch.key == KEY_NAME else rows
+        if batch.has_default_ids:
+            rows = rows.replace_schema_metadata({matrix_mark.KEY: "true"})
         pq.write_table(rows if is_numbered else _with_ids_in(rows, batch.id_type), path)
     for path in kept_files:
         path.unlink()
@@ -46,8 +49,9 @@ def as_ingested(folder: Path, batch: Batch) -> None:
 
 def ingest_options(batch: Batch) -> str:
     """Those that make the same batch of what `as_ingested` wrote."""
+    keeps_an_id = batch.lacks_ids and "id" in map(fold, batch.kept)
     options = {
-        "id-column": batch.key if batch.key != KEY_NAME else "",
+        "id-column": "none" if keeps_an_id else batch.key if batch.key != KEY_NAME else "",
         "vector-column": ",".join(_named_features(batch)),
         "keep": ",".join(name for name in batch.kept_order or batch.kept if name != batch.key),
         "metric": batch.metric if batch.metric != "euclidean" else "",

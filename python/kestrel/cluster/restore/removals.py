@@ -110,6 +110,14 @@ class Removals:
         ]
         found = catalog.read(self._etcd, [Get(key, keys_only=True) for key in traces]).reads
         known = {entry.key.rpartition("/")[2] for entries in found for entry in entries}
+        # What was sealed after the restore has been adopted, which overrules the removal.
+        restored_at = catalog.LastRestore.read(self._etcd).revision
+        manifests = catalog.read(self._etcd, [Get(keys.manifest(f), keys_only=True) for f in folders]).reads
+        known.update(
+            f
+            for f, found in zip(folders, manifests, strict=True)
+            if found and found[0].created > restored_at > 0
+        )
         if writes := [Put(keys.removed(folder), True) for folder in folders if folder not in known]:
             self._etcd.txn(then=writes, idempotent=True)
 

@@ -14,7 +14,7 @@ from kestrel.cluster.catalog.manifest import Batch, DurableFile, Manifest, is_sh
 from kestrel.cluster.config import Config
 from kestrel.cluster.errors import Unknown
 from kestrel.cluster.etcd import Etcd, Session
-from kestrel.cluster.restore import gate, labels
+from kestrel.cluster.restore import gate, labels, matrix_mark
 from kestrel.cluster.restore.removals import was_removed
 from kestrel.cluster.storage.confirmation import Original, confirm_copies
 from kestrel.cluster.storage.overlap import Rows
@@ -191,7 +191,6 @@ def _outline(source: Source) -> Batch:
         features=source.features,
         has_negative_ids=points.has_negative_ids,
         has_own_ids=not (source.is_numbered or points.is_numbered or key),
-        has_default_ids=source.has_default_ids,
     )
 
 
@@ -208,7 +207,7 @@ def _validated(
     digest = kept_files.with_keys(points_digest := source.points.validate(), source.kept)
     id_offset = kept_files.first_row_number(digest) if source.is_numbered else 0
     kept = stack.enter_context(kept_files.spooled(source.kept, id_offset))
-    rows = Rows(source, kept)
+    rows, files = Rows(source, kept), [] if source.matrix else source.points.files()
     batch = replace(
         _outline(source),
         name=name or datasets.default_name(digest),
@@ -217,6 +216,7 @@ def _validated(
         first_row=rows.first_row,
         last_row=rows.last_row,
         parts=rows.parts,
+        has_default_ids=source.has_default_ids or any(matrix_mark.is_marked(path) for path, _ in files[:1]),
         feed_stamp=feed_stamp,
     )
     source.points.check_unchanged()
