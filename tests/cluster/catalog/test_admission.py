@@ -117,6 +117,14 @@ def test_kept_values_tell_a_bots_new_rows_from_those_that_are_sent_again(rig):
     assert ingest(range(2000, 4000)).points == 2000
 
 
+def test_many_distinct_vectors_are_known_again_in_any_order_and_with_any_kept_values(rig):
+    rows = rig.points(1550).drop_columns("id")
+    rig.client.ingest("distinct", rows[:1500].append_column("time", [[1] * 1500]), keep="time")
+    for again, time in ((rows[::-1], 1), (rows, 2)):
+        with pytest.raises(ConflictError, match="in part"):
+            rig.client.ingest("distinct", again.append_column("time", [[time] * 1550]), keep="time")
+
+
 def test_the_vectors_of_a_tiny_batch_may_recur_amid_other_rows(rig):
     rows = rig.points(100).drop_columns("id")
     rig.client.ingest("tiny", rows[40:42])

@@ -7,6 +7,7 @@ from kestrel.cluster.catalog import keys
 from kestrel.cluster.config import CATALOG_ID_FILE
 
 from tests.cluster.restore.test_across_a_restore import restore
+from tests.known.marks import known_but_not_run
 
 
 def names(rig, dataset: str) -> str:
@@ -78,3 +79,18 @@ def test_a_batch_of_a_catalog_that_was_founded_anew_follows_the_backups(start_ri
     restore(rig)
     rig.kestrel("orphans", "adopt", "--all")
     assert names(rig, "cards") == "ab"
+
+
+@known_but_not_run("only the last restore is known when a batch without an ordinal is placed")
+def test_an_orphan_precedes_a_later_batch_of_a_backup_that_was_taken_beside_it(start_rig):
+    rig = start_rig(2)
+    rig.kestrel("backup", rig.folder / "backup")
+    add(rig, "cards", "a")
+    restore(rig)
+    rig.etcd.delete(keys.recent("cards", add(rig, "cards", "B")))
+    record = rig.etcd.get(keys.batch("cards", "B"))
+    rig.etcd.put(record.key, record.value | {"ordinal": []})
+    rig.kestrel("backup", rig.folder / "backup")
+    restore(rig)
+    rig.kestrel("orphans", "adopt", "--all")
+    assert names(rig, "cards") == "aB"

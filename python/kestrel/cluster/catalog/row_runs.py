@@ -46,11 +46,15 @@ def mark_with_kept(digest: str, kept_hash: int) -> str:
 
 def lies_within(batch: Batch, sums: "np.ndarray", mark: Callable[[int, int], str]) -> bool:
     """Whether the batch is a run of some larger set of rows, which has these running sums, and marks for its runs."""
+    import numpy as np
 
     def is_at(start: int) -> bool:
         if not batch.first_row:
             return True
         stop = start + batch.points
+        # A bot repeats a few vectors any number of times, so it is the distinct ones that do not recur by chance.
+        if len(np.unique(np.diff(sums[start : stop + 1][:ROWS_AT_ONCE]))) > FEW_ROWS:
+            return True
         return (
             (batch.points <= FEW_ROWS and mark(start, stop) in batch.row_marks)
             or mark(start, start + 1) == batch.first_row
