@@ -1,0 +1,54 @@
+# Checks of every promise
+
+These follow [the checks of stopped nights and replication](checks-of-nights-and-replication.md). [The known issues](../../docs/known-issues.md) list what is open.
+[The exceptions in the documents](exceptions-in-the-documents.md) and [the planted bugs and restored tests](do-the-tests-bite.md) have their own pages.
+
+## The checks
+
+Each was made by a model that had not written the code, on real processes. None found a wrong list from the search.
+
+| Of | Found | What held |
+|---|---|---|
+| `01c6a606`: the core, against all promises | A coordinator with a wrong MTU; clients behind a firewall locked out by a rack's loss | 1,725 commands and 111 results under 34 faults. 21 faults within jobs kept replication at 1.90 or less. |
+| `01c6a606`: clients, Ray and the night | An unlisted fraud, a job repeated after a blip, 6 hangs and refusals | About 40 jobs on Ray under faults, 30 nights, and 59 reads of tables. |
+| `01c6a606`: the operator's tools | A loss, 3 ways for adoption to reorder batches, 4 outages | 203 exports through an upgrade with six partitions, restores and the return of hosts that were written off. |
+| The fixes to restores and admission | 5 ways to search wrong points, 2 refusals | Three partitions with a restore on one side: only one side acknowledged. |
+U2ROW
+
+The first check saw 102 promises hold, many on few cases, and 8 broken. It did not reach 10, 16, 17, 46, 49, 57, 58, 66, 72, 102, 114, 117 to 120, 122, 123, 128 or 129. The next two covered 10, 58, 119 and 122.
+
+**No independent check has run** the fixes to the scheduler, the packing of far rows, the name resolver, the disks' reserve, the choice of etcd's members, or the last ones to adoption.
+
+**What this teaches.** Seven of the wrong answers concern batches without ids, or their order, across a restore. Such a batch has no identity but its contents, so each rule that finds one more repeat refuses some new rows, and each relaxation lets a repeat in.
+An earlier release's batches have no place in the order, and each way to infer one has had a counter-example.
+
+## What the fixes cost
+
+BENCH
+
+## Leads that nobody followed
+
+### Seen once
+
+- With every disk full, a job exited with 8, where 9 is promised.
+- A batch of nine rows without ids, amid new rows, was added again. Under cosine, an orphan's copy that is ingested again has another digest.
+- `up --cores` with the file's own values exits with 0, and leaves `confine` off. `--reject-to s3://...` exits with 1.
+- A feed that exactly copies an earlier day's exits with 4, and leaves no list.
+- One worker that cannot reach S3 seemed to delay a commit by all of `--wait`. Draining every node of a Ray gave a replication of 3.6 and 5.8, under a limit of 10.
+- After a takeover, nodes that had no workers yet had 0.57 of state copied away, past the limit. A restart now avoids that, but why the budget allowed it is unexplained.
+
+### From reading
+
+- If the very first night's own feed has the odd type, older feeds are refused, and that day is listed against itself alone, with exit 3. The night's notes are never deleted.
+- A column that grew from integers to decimals refuses NaN, and a coordinator of `91b70f1` would fail its export. A binary partition of Delta is kept as escaped text.
+- `verify` after `--reject-to` does not set aside a repeat across two paths of one of several batches.
+- Your own etcd, if it is begun anew, still has generation 0 in the order of batches. An orphan that is discarded while its holders are down is noted by nobody.
+- A batch of equal vectors is compared at only 16 places and the tail. A remake of a result of `91b70f1` that left out rows of matrices now fails.
+- An ingest without ids reads its input once more, and adoption reads such batches. Neither was timed.
+- Another program can still fill etcd's disk, and the manual has no way out for disks that are full already. Under about 3 GB, the reserve may not hold etcd's next log.
+- A refused note of a removal is retried from memory, so a rejoin loses it. `restore` still names a full host as a member. A host that dies as a learner may block a restore.
+- `twins._has_lost_a_file` counts dead holders. `disk_room.py` overstates the room of an added host of several nodes.
+- On six hosts, a restart while a rack is away seems to leave `DOUBT`. A rack of two that is lost before the members' pledges is not tested.
+- A failed `ID@again` keeps its alert after the result is readable again.
+- The store's first lookup of a name is outside a call's timeout, for up to 12 s.
+- For a wrong MTU, padding only the ping of the coordinator would let a standby with that fault unseat healthy ones. Its pings of the other control hosts need it too.
