@@ -7,6 +7,7 @@ Earlier bugs share two entries: [those that the first fault tests found](first-f
 
 ## Wrong answers
 
+- [A day of whole decimals changed how every card is spelt](whole-decimals-changed-the-cards.md)
 - [An adopted batch came before older ones of the backup](adopted-batch-jumped-ahead.md)
 - [A second restore shuffled an earlier release's batches](second-restore-shuffled-batches.md)
 - [`orphans copy` lost a batch's names and its metric](orphans-copy-lacked-names.md)

@@ -13,13 +13,13 @@ Each was made by a model that had not written the code, on real processes. None 
 | `01c6a606`: clients, Ray and the night | An unlisted fraud, a job repeated after a blip, 6 hangs and refusals | About 40 jobs on Ray under faults, 30 nights, and 59 reads of tables. |
 | `01c6a606`: the operator's tools | A loss, 3 ways for adoption to reorder batches, 4 outages | 203 exports through an upgrade with six partitions, restores and the return of hosts that were written off. |
 | The fixes to restores and admission | 5 ways to search wrong points, 2 refusals | Three partitions with a restore on one side: only one side acknowledged. |
-U2ROW
+| The fixes to feeds, `verify` and Ray | Cards that were listed as decimals, because of a fix | 6 sequences of types, 6 datasets with rejects, and 3 faults on Ray. |
 
 The first check saw 102 promises hold, many on few cases, and 8 broken. It did not reach 10, 16, 17, 46, 49, 57, 58, 66, 72, 102, 114, 117 to 120, 122, 123, 128 or 129. The next two covered 10, 58, 119 and 122.
 
-**No independent check has run** the fixes to the scheduler, the packing of far rows, the name resolver, the disks' reserve, the choice of etcd's members, or the last ones to adoption.
+**No independent check has run** the fixes to the scheduler, the packing of far rows, the name resolver, the disks' reserve, the choice of etcd's members, the night's late lists, `--where`, `--exclude` and CSV, or the last ones to adoption and to decimals.
 
-**What this teaches.** Seven of the wrong answers concern batches without ids, or their order, across a restore. Such a batch has no identity but its contents, so each rule that finds one more repeat refuses some new rows, and each relaxation lets a repeat in.
+**What this teaches.** Most of the wrong answers concern batches without ids, or their order, across a restore. Such a batch has no identity but its contents, so each rule that finds one more repeat refuses some new rows, and each relaxation lets a repeat in.
 An earlier release's batches have no place in the order, and each way to infer one has had a counter-example.
 
 ## What the fixes cost

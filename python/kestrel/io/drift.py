@@ -71,6 +71,16 @@ def widest(batches: Iterable[Mapping[str, str]]) -> dict[str, str]:
     return types
 
 
+def widened(types: Mapping[str, str], own: Mapping[str, str]) -> dict[str, str]:
+    """A dataset's `types`, or a batch's `own` where they are wider. Only fractions turn integers into decimals."""
+
+    def stays_whole(name: str) -> bool:
+        known = parse_type(types.get(name, ""))
+        return known is not None and pa.types.is_integer(known) and parse_type(own[name]) in _WITH_FRACTIONS
+
+    return widest([types, {name: kind for name, kind in own.items() if not stays_whole(name)}])
+
+
 def with_fractions(
     types: Mapping[str, str], schema: pa.Schema, pieces: Callable[[], Iterable[pa.Table]]
 ) -> dict[str, str]:

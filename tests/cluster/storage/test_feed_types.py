@@ -2,6 +2,7 @@
 
 from decimal import Decimal
 
+import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 from kestrel.errors import InputError
@@ -90,3 +91,11 @@ def test_a_datasets_amounts_may_be_missing_or_in_javas_spelling(rig, tmp_path):
         rig.client.ingest("java", feed, keep="amount")
     found = rig.client.run("java", "java", 1)
     assert found.to_arrow().sort_by("id")["amount"].to_pylist() == [1.5, 1e7, None, None]
+
+
+def test_cards_stay_integers_after_a_day_of_whole_decimals(rig):
+    for day, kind in enumerate([pa.int64(), pa.decimal128(38, 18)]):
+        feed = rig.points(1, day).append_column("card", pa.array([1128 + day], kind))
+        rig.client.ingest("spark", feed, keep="card")
+    cards = rig.client.run("spark", "spark", 1).to_arrow().sort_by("id")["card"]
+    assert list(map(str, cards.to_pylist())) == ["1128", "1129"]

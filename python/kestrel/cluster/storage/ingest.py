@@ -158,8 +158,8 @@ def _in_known_types(dataset: str, batches: list[Batch], source: Source) -> Sourc
     from kestrel.io import drift
     from kestrel.io.kept import KeptColumns, types_of
 
-    types = drift.widest([*(batch.kept for batch in batches), types_of(kept.schema)])
-    types = drift.with_fractions(types, kept.schema, kept.pieces)
+    types = drift.with_fractions(drift.widest(batch.kept for batch in batches), kept.schema, kept.pieces)
+    types = drift.widened(types, types_of(kept.schema))
     if types_of(schema := drift.schema_in(kept.schema, types)) == types_of(kept.schema):
         return source
     cast = partial(drift.piece_in, types=types, owner=f"dataset {dataset}")
