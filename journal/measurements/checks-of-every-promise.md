@@ -24,7 +24,20 @@ An earlier release's batches have no place in the order, and each way to infer o
 
 ## What the fixes cost
 
-BENCH
+`bench/main_job.py --points 30e6 --nodes 30 --racks 6 --kill` ran on an idle machine of 32 cores, three times for each commit in turn. Each run has three jobs, and destroys a rack in each.
+
+| Run | `91b70f1`, seconds | `872cf07e`, seconds |
+|---|---|---|
+| 1 | 22.1, 14.7, 13.0 | 22.0, 14.7, 14.8 |
+| 2 | 15.5, 13.5, 13.7 | 15.0, 14.0, 14.1 |
+| 3 | 15.0, 14.5, 14.1 | 17.9, 16.9, 14.9 |
+
+All 18 jobs had 169 regions and the digest `0f6b66f8`, passed `verify`, and had a replication of 0.80 to 1.00. The medians are 14.5 and 14.9 s, which differ by less than the runs do.
+The last run waited 85 s for its host's processors, and the others 9 to 33 s. The 13% of the earlier measurement did not repeat, and a slow first job showed on both commits.
+
+## The scripts of the known bugs
+
+On `d2d49a25`, 136 of the 147 scripts ran once, without their controls, and each passed. They include all 24 for losses and all 32 for other promises. Time ran out for the others, among them all 11 for replication.
 
 ## Leads that nobody followed
 
