@@ -59,7 +59,7 @@ test-upgrades: build $(ETCDS)
 test-seeds: build test-tools
 	scripts/on-cores seeds pytest $(PYTEST_OPTIONS) --numprocesses $(SEED_WORKERS) $(SEED_TESTS)
 
-test-others: build test-tools $(BIN)/versitygw
+test-others: build test-tools $(BIN)/versitygw .venv-deploy/installed
 	$(PYTEST) --numprocesses $(OTHER_WORKERS) $(addprefix --ignore=,$(LOCAL_TESTS) tests/cluster $(SEED_TESTS))
 
 faults: build test-tools  ## The promise check, as root: MINUTES=60 of fresh seeds, or SEEDS=1-200

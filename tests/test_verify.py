@@ -16,8 +16,6 @@ from kestrel.errors import WrongResultError
 from kestrel.verify import check, shuffle
 from kestrel.verify.folders import check_folder
 
-from tests.known.marks import known
-
 K = 5
 
 
@@ -115,6 +113,17 @@ def test_a_missing_row_is_caught(tmp_path):
     case.ids, case.neighbors, case.distances = case.ids[1:], case.neighbors[1:], case.distances[1:]
     with pytest.raises(WrongResultError, match="1,500 points, and the result 1,499 rows"):
         case.check(1)
+
+
+def test_points_in_the_place_of_the_result_are_refused(tmp_path):
+    np.save(points := tmp_path / "points.npy", cloud().astype(np.float32))
+    done = subprocess.run(
+        [sys.executable, "-m", "kestrel", "verify", points, points],
+        capture_output=True,
+        text=True,
+        check=False,
+    )
+    assert done.returncode == 3 and "the input first" in done.stderr, done.stderr
 
 
 def test_the_command_checks_npy_input_against_what_knn_wrote(tmp_path):
@@ -419,10 +428,7 @@ def with_report(command: list[str], change) -> list[str]:
     [
         {"dim": 1000},
         {"id_type": "int8"},
-        pytest.param(
-            {"duplicate_groups": [{"id": 0, "points": 1000, "k_distance": 0.0}]},
-            marks=known("verify does not count groups"),
-        ),
+        {"duplicate_groups": [{"id": 0, "points": 1000, "k_distance": 0.0}]},
     ],
 )
 def test_a_false_claim_of_the_report_is_caught(scored, tmp_path, claim):

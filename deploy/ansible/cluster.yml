@@ -41,11 +41,12 @@
           changed_when: true
 
         # `kestrel init` takes these from each rack in turn, so they are not the inventory's first five.
+        # A retired host stays in the settings after it has left the inventory.
         - name: Group the control hosts
           ansible.builtin.add_host:
             name: "{{ item }}"
             groups: kestrel_control
-          loop: "{{ ((kestrel_hosts + groups.kestrel) | unique)[:5] }}"
+          loop: "{{ ((kestrel_hosts + groups.kestrel) | unique)[:5] | select('in', groups.kestrel) | list }}"
           changed_when: false
 
 - name: Install Kestrel

@@ -7,11 +7,30 @@ Earlier bugs share two entries: [those that the first fault tests found](first-f
 
 ## Wrong answers
 
+- [An earlier release's orphans changed places if their holders came back late](late-holders-reordered-old-batches.md)
+- [A feed without ids counted twice if its kept column had grown wider](wider-kept-type-hid-a-repeat.md)
+- [A backup that was taken beside orphans lost their order](backup-beside-orphans.md)
+- [A feed without ids counted twice if it was mended and sent again](mended-feed-counted-twice.md)
+- [Under cosine, an orphan and its ingested copy both counted](cosine-copy-counted-twice.md)
+- [Three removals around a restore were misjudged](removals-that-nobody-noted.md)
+- [A stray point with a low id resized or split a group](stray-point-as-anchor.md)
+- [Points about 1e38 from all others shared the highest default score](measures-tied-at-the-largest-float.md)
+- [Rounded floats were cast to cards that do not exist](rounded-floats-became-cards.md)
+- [Three more conditions left nothing out, in silence](doubts-passed-over.md)
+- [Rounded cards were taken where the dataset held whole decimals](rounded-cards-among-decimals.md)
+- [In Python, a file's text left no card out](text-of-cards-excluded-nothing.md)
+- [A refused replay was listed once its original had expired](replay-outlived-its-original.md)
+- [A replayed feed was taken in place of the older one that it copied](replay-beat-its-original.md)
+- [`--new-since` compared named slices only with their namesakes](new-since-missed-a-slice.md)
+- [An integer card with a remark was taken for a title](remark-taken-for-a-title.md)
+- [One feed with fractions made the cards decimal for good](odd-feed-made-cards-decimal.md)
 - [A day of whole decimals changed how every card is spelt](whole-decimals-changed-the-cards.md)
 - [An adopted batch came before older ones of the backup](adopted-batch-jumped-ahead.md)
 - [A second restore shuffled an earlier release's batches](second-restore-shuffled-batches.md)
 - [`orphans copy` lost a batch's names and its metric](orphans-copy-lacked-names.md)
 - [A catalog that was restored by a file of three hosts answered beside another](restore-by-a-file-of-three.md)
+- [Two more ways for two catalogs to acknowledge](second-restore-needed-no-word.md)
+- [Two hosts with notice took an orphan with them](notice-left-with-an-orphan.md)
 - [`adopt --all` undid a removal that no holder had seen](removal-that-no-holder-saw.md)
 - [`--on-repeat first` lost distinct points of an earlier release's matrices](earlier-matrices-lost-points.md)
 - [A batch without ids counted twice if it was sent again amid new rows](batch-amid-new-rows.md)
@@ -38,6 +57,7 @@ Earlier bugs share two entries: [those that the first fault tests found](first-f
 - [Ids in folders' names were replaced, and a linked CSV was read twice](ids-in-folders-and-linked-csv.md)
 - [Arguments were ignored](ignored-arguments.md)
 - [Three inputs that no reader can tell from others](inputs-with-two-meanings.md)
+- [Four CSV files were misread](four-misread-csv-files.md)
 - [Files that were joined or cut were read in part](joined-and-cut-files.md)
 - [Rows in a small JSON file were passed over](json-of-rows-passed-over.md)
 - [Kept values became addresses, ordinals or shorter bytes](kept-values-changed-by-conversion.md)
@@ -150,6 +170,7 @@ Earlier bugs share two entries: [those that the first fault tests found](first-f
 
 ## Lost data
 
+- [Hosts with notice left with their last copies during a restore](notice-during-a-restore.md)
 - [Full disks forgot the hosts that were added](full-disks-forgot-added-hosts.md)
 - [`up --set copies=3` left an existing cluster with two](up-ignored-settings.md)
 - [One batch with a mistyped date switched off the guard of `expire`](future-date-disarmed-expire.md)
@@ -221,6 +242,10 @@ Earlier bugs share two entries: [those that the first fault tests found](first-f
 
 ## `verify`
 
+- [`verify` called swapped arguments a bug](verify-with-swapped-arguments.md)
+- [`verify` took a report's groups, and scaled scores, on trust](verify-took-groups-on-trust.md)
+- [`verify` rejected a right export after `--reject-to` had left out a repeat across two paths](repeat-across-two-paths.md)
+- [An export could not be verified against tables of several files](table-counted-as-several-feeds.md)
 - [`verify` rejected an export after `--reject-to`](verify-after-rejects.md)
 - [`verify` failed once a host was appended](verify-appended-host.md)
 - [`verify` passed neighbours that were no ids, and broke down on other malformed columns](verify-cast-columns.md)
@@ -239,6 +264,10 @@ Earlier bugs share two entries: [those that the first fault tests found](first-f
 
 ## Replication and memory
 
+- [A spell of full disks took a job far over its limit](full-disks-passed-the-limit.md)
+- [A simulated job gave up a limit that it could have kept](limit-given-up-too-early.md)
+- [One full disk discarded a stopped job's work on every host](one-full-disk-discarded-a-job.md)
+- [A job that left out repeats lost its work when hosts were away](outage-discarded-a-job-with-repeats.md)
 - [A bot across a border took four times `--memory`](bot-across-a-border.md)
 - [Millions of tiny groups of near-duplicates outgrew `--memory`](cut-groups-outgrow-memory.md)
 - [Every repeated vector took memory in the coordinator](groups-outgrew-the-coordinator.md)
@@ -274,6 +303,8 @@ Earlier bugs share two entries: [those that the first fault tests found](first-f
 - [On fewer than 20 hosts, the plan kept too little room for the loss of one](too-little-room-for-a-host.md)
 - [Small regions crowded on some hosts, so losing one cost more than the plan had room for](small-regions-crowded-on-a-host.md)
 - [A blip of the network repeated a whole job on Ray](blip-repeated-a-job-on-ray.md)
+- [Two jobs on Ray each held a part of the CPUs](jobs-on-ray-waited-for-each-other.md)
+- [A test of drains on Ray failed on a busy machine](drain-test-counted-a-late-task.md)
 - [Past 1,536 regions, most got no points](many-regions-left-empty.md)
 - [One probe could cut every region into segments](one-probe-made-segments.md)
 - [Points that tied on a cut all went to one segment](uneven-segments.md)
@@ -285,8 +316,13 @@ Earlier bugs share two entries: [those that the first fault tests found](first-f
 - [The plan kept no room for a rack, and did not say so](no-room-for-a-rack.md)
 - [A few outliers left a border without a useful rule](outliers-spoilt-the-rules.md)
 - [A short pause cost more bytes than a death](pause-paid-for-a-region-twice.md)
+- [Two passing faults had a region's state copied past the limit](state-was-copied-past-the-limit.md)
+- [A host that rejoined after a takeover had its state copied past the limit](rejoined-host-had-its-state-copied.md)
+- [Regions that left their nodes together each spent the same room](regions-each-spent-the-same-room.md)
+- [The direct exchange left no room for a lost host, so a job fell to one region](direct-exchange-left-no-room.md)
 - [A power cut cost a job all its work, and its report left bytes out](power-cut-lost-finished-work.md)
 - [An uneven power cut threw finished work away](uneven-power-cut-lost-work.md)
+- [A takeover while two hosts were away rebuilt the regions of sound hosts](takeover-missed-receipts.md)
 - [A few very far rows took a job well over its forecast](far-rows-spoilt-the-packing.md)
 - [One lost scratch file cost all of its node's finished work](one-lost-file-cost-a-node.md)
 - [One host's hand-over took a job over its limit](hand-over-passed-its-estimate.md)
@@ -297,11 +333,24 @@ Earlier bugs share two entries: [those that the first fault tests found](first-f
 
 ## Hangs, outages, crashes and false refusals
 
+- [A feed's manifest was taken for rows](manifest-stopped-the-night.md)
+- [A control host that nobody could reach unseated every coordinator](unreachable-host-took-the-seat.md)
+- [`backup` to a folder ended with the system's error](backup-to-a-folder.md)
+- [A full host, or one that died as a learner, held up a restore](full-or-dead-host-held-up-a-restore.md)
+- [A job that found every disk full exited with 8](full-disks-exited-with-8.md)
+- [Three commands exited with 0 and left something undone](commands-that-seemed-to-succeed.md)
 - [A restore forgot that a host was retired](restore-forgot-a-retirement.md)
 - [A restore put two members of etcd in one rack](restore-put-two-members-in-a-rack.md)
 - [A host with a full disk blocked a restore](full-learner-blocked-a-restore.md)
 - [Ingests filled the disks until etcd died](ingests-starved-etcd-of-disk.md)
 - [A bad old feed set the types of a new dataset](bad-old-feed-set-the-types.md)
+- [The first night's odd feed set the types of a new dataset](first-nights-feed-set-the-types.md)
+- [A column of integers refused fractions in float32](floats-after-integers.md)
+- [`--exclude` refused Kestrel's own list for a code such as `3e48`](codes-taken-for-rounded-numbers.md)
+- [A batch in microseconds made results with a far time in milliseconds unreadable](finer-times-after-a-sentinel.md)
+- [Two feeds without ids that shared a small file were both taken, if they came at once](shared-small-file-at-once.md)
+- [A wide decimal was refused after a day of whole amounts](wide-decimals-after-integers.md)
+- [`--reject-to s3://...` exited with 1](output-in-no-folder.md)
 - [The loss of a rack shut out clients behind a firewall](lost-rack-shut-clients-out.md)
 - [Five hosts in three racks stopped when a rack of two was lost](rack-of-two-stopped-five-hosts.md)
 - [A forked child hung on a bucket, and could crash its parent](forked-child-on-a-bucket.md)
@@ -320,6 +369,8 @@ Earlier bugs share two entries: [those that the first fault tests found](first-f
 - [A remake ignored its priority, and its commit told readers that the result was deleted](remake-was-a-job-apart.md)
 - [The report of a job that had scouts crashed, and failed the night](report-of-a-job-with-scouts.md)
 - [Restores in the same second waited for each other](restores-in-one-second.md)
+- [Ordinary frames were refused, or raised another library's error](ordinary-frames-raised.md)
+- [Files that had moved since a backup were called lost](moved-files-were-called-lost.md)
 - [Slices that were sent together mixed their types, or waited for each other](slices-raced-past-the-checks.md)
 - [A member of etcd could move to a host that the others did not know](appended-hosts-and-etcd.md)
 - [A backup that was taken under an alarm could not be restored](backup-under-an-alarm.md)
@@ -331,6 +382,8 @@ Earlier bugs share two entries: [those that the first fault tests found](first-f
 - [`verify` held every matrix file open](verify-open-matrices.md)
 - [After a restore, a dropped batch stayed short of copies](dropped-batch-short-after-restore.md)
 - [A damaged member kept a third from returning](damaged-member-kept-another-out.md)
+- [The check for repeats waited for a silent host once for each of its files](silent-holder-for-each-file.md)
+- [A member of etcd that died of a missing record was never replaced](fatal-damage-not-recognised.md)
 - [After a restore, a host went on following the old head of Ray](head-with-the-same-epoch.md)
 - [The promise check waited for ever for strace](check-waited-for-strace.md)
 - [The fault check left a killed host off](check-left-a-host-off.md)
@@ -350,11 +403,16 @@ Earlier bugs share two entries: [those that the first fault tests found](first-f
 - [The port on which etcd is founded could be taken first](founding-port-taken.md)
 - [The promise check's paced gate could starve a process](gate-starved-a-process.md)
 - [Five fault tests had become less strict](fault-tests-less-strict.md)
+- [A test of notice passed although its aim was missed](test-of-notice-allowed-a-miss.md)
+- [The fault check missed planted bugs](planted-bugs-were-missed.md)
+- [Five trials of racks, notice and uneven machines had failed or not been run](fleet-trials-not-passed.md)
+- [The README named no known issue, and seven had no test](known-issues-were-untold.md)
 - [The check of memory was loosened to let a second search wait on a node](two-searches-in-the-memory-of-one.md)
 - [A test of stealing lost a race with its own second look](stealing-test-looked-twice.md)
 - [Pinned seeds of the simulation no longer reached their bugs](pinned-seeds-drifted.md)
 - [One damaged member of etcd failed a job, although two were well](damaged-member-failed-a-job.md)
 - [One member's damage to a record without a checksum failed a command, or was believed](unchecked-records-believed.md)
+- [A damaged file passed for one of a later format](damage-passed-for-a-later-format.md)
 - [A record of etcd that was no longer JSON was called a bug](unreadable-record.md)
 - [A job's record that no member could read had every run wait without a word](unreadable-job-stopped-the-queue.md)
 - [A job that could not succeed was handed from coordinator to coordinator for ever](job-handed-on-for-ever.md)
@@ -394,6 +452,7 @@ Earlier bugs share two entries: [those that the first fault tests found](first-f
 - [Hundreds of machines overloaded etcd](ingest-overloaded-etcd.md)
 - [Control hosts of one core, among 400](../designs/one-core-control-hosts.md)
 - [One stuck disk under etcd stopped the whole cluster](stuck-etcd-disk.md)
+- [A busy client waited five seconds for a leader of etcd that was gone](request-waited-for-a-lost-leader.md)
 - [An etcd that could not start was taken for a bad disk](etcd-taken-for-a-bad-disk.md)
 - [A cluster founded on etcd 3.5.16 did not start on 3.6](etcd-3-5-learners.md)
 - [Two tests copied a node's folder while the node changed it](test-copied-a-live-disk.md)
@@ -411,7 +470,13 @@ Earlier bugs share two entries: [those that the first fault tests found](first-f
 - [A far float64 row cost hundreds of times its brute force](far-float64-rows.md)
 - [A few queries beside a bot took time with its square](few-queries-beside-a-bot.md)
 - [A cluster that had grown was lopsided](grown-cluster-was-lopsided.md)
+- [A client did not see a member of etcd on an added host](client-missed-an-added-member.md)
+- [The failing disk of an added host raised no alert](alert-missed-an-added-host.md)
+- [`add-host` wrote a file that `08b52fe` cannot read](add-host-wrote-a-new-key.md)
+- [The playbook started a retired control host](playbook-started-a-retired-host.md)
 - [A coordinator with two dead links failed every job](half-connected-coordinator.md)
+- [A coordinator behind a wrong MTU kept its seat](wrong-mtu-kept-the-seat.md)
+- [A coordinator that could not call the workers kept its seat](coordinator-cut-off-from-workers.md)
 - [Hung tasks held the queue for an hour](hung-tasks-held-the-queue.md)
 - [A drop that was killed could not be repeated](killed-drop-could-not-be-repeated.md)
 - [A restore that was killed left its etcd running](killed-restore-left-its-etcd.md)
@@ -433,6 +498,8 @@ Earlier bugs share two entries: [those that the first fault tests found](first-f
 - [On a slow machine, heads of Ray gave way in turn, and `up` gave up](slow-start-never-ended.md)
 - [A starved etcd deposed Ray's head, and every worker restarted](starved-etcd-deposed-the-head.md)
 - [Tests that raced the garbage collector](tests-that-raced-the-collector.md)
+- [A test of strips failed for some seeds](strip-test-compared-two-walks.md)
+- [Tests that depended on the hour, the load or a random subnet](tests-that-depended-on-luck.md)
 - [One file that could not be deleted stopped a node](undeletable-file-stopped-a-node.md)
 - [A certificate that could not be loaded passed for an outage](unloadable-certificate-was-an-outage.md)
 - [The user's etcd filled with history](users-etcd-filled-with-history.md)

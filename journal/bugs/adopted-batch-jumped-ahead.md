@@ -13,4 +13,4 @@ One that such a client has ingested since the restore is given an ordinal first,
 
 **Test.** `tests/cluster/restore/test_order_of_orphans.py`.
 
-**Cost.** Admission reads one more key. Your own etcd, if it is begun anew, still counts as generation 0.
+**Cost.** Admission reads one more key.

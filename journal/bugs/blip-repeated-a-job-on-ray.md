@@ -11,3 +11,5 @@
 **What did not work.** Leaving the retries to Ray (`max_task_retries`) was dropped on paper: a worker that Ray never reaches again, but whose store answers, would stay for ever. A killed keeper still repeats the job. Workers that outlived it would have to be detached, and nothing would then end them.
 
 **Test.** `test_a_blip_before_the_uploads_runs_no_task_again` in `tests/lake/test_ray_blips.py`.
+
+**Cost.** A worker that is really gone may be replaced up to 20 s later, and a new schedule waits as long for it, or a third of `--wait` if most are silent. The effect on a job's time was not measured.

@@ -10,8 +10,8 @@ on two of its hosts. While an added rack was down, ingests went on in the other.
 **Fix.** [One record](../designs/topology.md) decides. A rack that is not known counts as none.
 
 **What a last check found.** With every file right, the record could still put a host in the wrong rack for good, and a batch was lost with one rack. One host's move passed for the renaming of its rack, and dragged a neighbour along. And a host that moved into an emptied rack was given the name of the rack that its new neighbour had yet to leave.
-Now a move into a rack that keeps its name renames nothing, and a host that has moved is where its own file says. Ignoring only the neighbours that the same edit moves was tried first, and left 51 of 3,000 random histories of moves wrong. None is now: `test_the_record_equals_the_files_once_the_hosts_that_moved_have_restarted` plays 300.
+Now a move into a rack that keeps its name renames nothing, and a host that has moved is where its own file says. Ignoring only the neighbours that the same edit moves was tried first, and left 51 of 3,000 random histories of moves wrong. That rule was [later replaced](record-of-racks-stayed-wrong.md), with its test.
 
 **Test.** `test_one_rack_never_passes_for_two_while_its_name_is_rolled_out` in `tests/cluster/repair/test_racks.py`, and `tests/cluster/host/test_topology.py`.
 
-**Cost.** See the design. No format changes.
+**Cost.** One more key in each read of the members, and a file `topology` in each node's folder. `91b70f1` passes over both, so the topology should not change in the middle of an upgrade. A host whose rack is in dispute holds no copy that counts.

@@ -8,15 +8,15 @@ If the winner was then killed, readers that list the folder saw those rows twice
 **Fix.** A large file is written again as a small one was: in one request, with `If-Match`. A request that fails leaves nothing, even if the sweeper is killed.
 S3 does take `If-Match` when an upload in parts is completed, and so does the tests' gateway. But that would need a second client with settings of its own, and would help neither GCS nor Azure.
 
-**Test.** `test_a_file_that_its_owner_deletes_as_its_brand_is_completed_stays_away` deletes the file from a relay in front of the store.
-`test_a_file_that_its_owner_deletes_while_it_is_being_branded_stays_away` now also looks for unfinished uploads. Both failed for 33 MiB.
+**Test.** One deleted the file from a relay in front of the store, and another looked for unfinished uploads. Both failed for 33 MiB.
 
 **Cost.** The driver holds the smallest of a rival's files in memory: for one of 600 MiB, its peak rose by 590 MiB. The request may take a minute, and a second more for each 2 MiB.
 
 **Later.** At first there was no other way. A file of over 2 GiB, which a large `k` can give, could then never be branded, so every run exited with 0 beside the rival's rows.
 One stalled request had that effect once for a file of over 60 MiB, since it outlasted the time for repeats. That was worse than the race, so such a file now goes in parts after all.
-So does one that would take over a quarter of the driver's memory. See `test_a_rivals_rows_are_swept_though_they_are_too_large_to_hold` and `test_a_large_file_is_branded_though_its_one_request_stalls`.
+So does one that would take over a quarter of the driver's memory.
 
-**Not covered.** For those files the race and the unfinished parts remain. The last case of the first test above shows the race, and is expected to fail.
+**Not covered.** For those files the race and the unfinished parts remain. The last case of the first test above showed the race, and was expected to fail.
 
 **In the end** [a commit marker that stays](../designs/commit-marker.md) made the brand needless. No run writes another's rows now, and these tests went with it.
+Today's test is `test_a_sweeper_cannot_bring_back_a_file_that_its_owner_deletes` in `tests/lake/test_commit.py`.

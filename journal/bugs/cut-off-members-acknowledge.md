@@ -106,7 +106,7 @@ with an empty disk, and the members returned. They listed a dataset without a ba
 **Fix.** A supervisor takes a member's word only if it has first seen that member without one. The word then covers the time before the process, and the process covers the rest, with no clock involved.
 For the same reason, the word no longer excuses a disk that has lost a marker while the process ran.
 
-**Test.** `test_a_word_from_before_the_restore_does_not_speak_for_a_host_that_has_forgotten_it`.
+**Test.** `test_a_word_outlives_no_restart_and_speaks_for_no_host_that_starts_later`, which has replaced the tests of this section and the next three.
 
 **Cost.** A file that is touched before the hosts have started still starts etcd, but catches up nobody, so the dead host needs `etcd write-off` too.
 While there is no quorum and a control host is silent, each supervisor asks the others once more in each round.
@@ -120,7 +120,7 @@ While there is no quorum and a control host is silent, each supervisor asks the 
 **Fix.** Each member reports its file's modification time, in force or not. A supervisor takes a word only if that differs from what it first saw there.
 So touching the file again now also speaks for the hosts that have started since the first touch.
 
-**Test.** The `slow` case of the same test.
+**Test.** A case with a slow clock, which went with the file.
 
 **Cost.** One more field in a host's report, sent only to those who ask whether it is sure.
 
@@ -132,7 +132,7 @@ So touching the file again now also speaks for the hosts that have started since
 
 **Fix.** Each member also reports its clock. A word counts only if it is dated after that member's first answer too.
 
-**Test.** `test_an_old_word_that_is_put_back_is_not_a_new_one`. The next is for the fix two sections up, that a word does not excuse a marker which was lost while the process ran. It fails if that is undone.
+**Test.** One put the file back, and went with it. Another is for the fix two sections up, that a word does not excuse a marker which was lost while the process ran. It fails if that is undone.
 
 **Cost.** One more field in the same report. A member of an earlier release lacks it, and is judged as before.
 
@@ -144,10 +144,10 @@ So touching the file again now also speaks for the hosts that have started since
 
 **Fix.** A word counts only if it appears at its date: between the member's last answer without it and its first with it, give or take 5 s. A clock that is set back takes the time of the first answer with it.
 
-**Test.** `test_an_old_word_that_is_put_back_is_not_new_to_a_slow_clock`, and the next.
+**Test.** One put the file back under a slow clock, and went with it.
 
 **Cost.** Where files are dated by another machine's clock that is more than 5 s off, a true word catches up nobody, and the dead host needs `etcd write-off`.
 
-**What is left.** A file that comes back just as a slow clock passes its date, or while the member is away and its clock does, is just what a `touch` at that time leaves. That test's second case is expected to fail.
+**What is left.** A file that comes back just as a slow clock passes its date, or while the member is away and its clock does, is just what a `touch` at that time leaves. That test's second case was expected to fail.
 
 The file has since been replaced by a command, which closes this: see [vouching.md](../designs/vouching.md).

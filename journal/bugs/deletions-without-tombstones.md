@@ -27,7 +27,7 @@ finds a folder with no `known/F` writes `strays/F`. No folder is opened once it 
 | A newer format, which an earlier release refuses | It would refuse to read as well, and so end rolling upgrades. |
 
 **Test.** In `tests/cluster/repair/test_collection.py`: `test_what_an_earlier_release_sealed_outlasts_the_loss_of_its_manifest_and_records`,
-`test_a_batch_that_an_earlier_release_purges_holds_up_no_job`, `test_an_orphan_that_an_earlier_release_discards_leaves_the_disks` and
+`test_a_batch_that_an_earlier_release_purged_holds_up_no_job` and
 `test_what_an_earlier_release_dropped_or_deleted_leaves_the_disks`. They write what 6ea3dbd writes, key for key. The drops and deletions were also tried once with the real 6ea3dbd:
 as the whole cluster, as two hosts of three, as the client alone, and as the author of a backup.
 
@@ -35,4 +35,4 @@ as the whole cluster, as two hosts of three, as the client alone, and as the aut
 A node that still runs the earlier release collects as it always did, and a folder is protected only once a node of this one has seen it.
 If an orphan was discarded before the upgrade, while one of its holders was down, that holder reports it once more.
 
-**Since then** this fix has become part of the catalog's migration: see [one-format](../designs/one-format.md).
+**Since then** this fix has become part of the catalog's migration: see [one-format](../designs/one-format.md). The test of an orphan that such a release discards went with it, since those releases no longer run beside this one.

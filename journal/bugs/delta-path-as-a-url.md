@@ -12,4 +12,4 @@
 
 **Test.** `test_a_delta_table_is_read_by_its_own_log` in `tests/lake/test_locations.py`.
 
-**Cost.** None.
+**Cost.** A table whose path has such an escape must be moved to be read.

@@ -69,7 +69,7 @@ A cluster counts as such a miss only if the two sound members have the job commi
 
 **Fix.** Only advertised addresses are checked against that list. Listed ones still get one vote for each member.
 
-**Test.** `test_the_job_runs_by_itself_behind_two_proxies`.
+**Test.** `test_the_job_is_migrated_behind_two_proxies`.
 
 **Cost.** None.
 
@@ -89,11 +89,11 @@ A proxy in front of several members could still give one of them two votes. That
 **Fix.** `vouch` writes no fingerprint if a batch that was recorded before the job has a tombstone from after it, or has lost its manifest and kept its tripwire (`catalog.gone_since`).
 Unless two members agree on the job, it then fails, and says to delete it and run it again.
 
-**Test.** `test_repeating_the_run_does_not_vouch_for_the_loss_of_every_record_of_a_batch`, which was expected to fail. The next has what must go on.
+**Test.** `test_the_migration_does_not_vouch_for_the_loss_of_every_record_of_a_batch`, which was expected to fail. The next has what must go on.
 
 **Cost.** On an etcd of one member, an earlier release's job is also refused if a batch was dropped before it and purged after it by this release, though nothing is damaged. The purge has removed the time of the drop.
 
 **What is left.** An earlier release's purge writes nothing, and removes the files. What remains is the same whether the batch was dropped before the job or after it,
-so the only safe course would be to refuse every such job of a dataset that has ever had a drop. `test_repeating_the_run_does_not_vouch_for_a_batch_that_an_earlier_release_lost` is expected to fail.
+so the only safe course would be to refuse every such job of a dataset that has ever had a drop. `test_the_migration_does_not_vouch_for_a_batch_that_an_earlier_release_lost` was expected to fail, and now passes.
 
 **Since then** this fix has become part of the catalog's migration: see [one-format](../designs/one-format.md).

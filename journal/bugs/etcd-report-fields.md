@@ -6,4 +6,4 @@
 
 **Fix.** A reader passes over fields that it does not know. A writer leaves out those at the end that have their defaults, so even releases from before restores were fenced can read it, as long as the catalog was never restored.
 
-**Test.** `test_a_report_is_read_by_the_releases_before_and_after`, in `tests/cluster/etcd/test_half_alive.py`.
+**Test.** `test_the_report_of_a_later_release_is_read`, in `tests/cluster/etcd/test_half_alive.py`. Releases before `08b52fe` no longer run beside this one.

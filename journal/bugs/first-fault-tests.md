@@ -8,7 +8,7 @@ Seeds are those of `tests/faults` at the commit named; the schedule that a seed 
 | **An acknowledged batch was lost.** | The promise check's `amnesia` fault: seeds 303, 337 and 369 at 6319669, 3 runs of 96. | After 5 s without the third host, a member with an old disk and one that had merely lagged formed a majority, and erased the write. | `test_an_old_disk_and_a_lagging_one_cannot_outvote_the_newest`, and `amnesia` |
 | **The last acknowledged write could be lost** when a second etcd disk went during a rejoin. | The test of the first bug's fix. | That fix used etcd's `--force-new-cluster`, which seems to cut the log at the commit index on disk. | `test_two_hosts_keep_their_very_last_write_when_one_disk_is_lost` |
 | **An acknowledged batch was lost again, and etcd's members then disagreed for good**: commits came and went with the member that answered. In another run there was never a quorum again, probably for the same reason. | `amnesia`: seeds 437 and 415 at 502ebac, 2 of the 24 runs that had it, after the first fix had passed the three seeds above. | After a full stop, members were ranked by a note that trails the log by half a second. The witness was killed just after the write, so all three looked alike, and the two that lacked it elected each other. They are now ranked by the end of the log itself (de6e43b). | `test_an_old_disk_and_a_lagging_one_cannot_outvote_the_newest`, made stricter, and `amnesia` |
-| **One corrupt etcd disk could hold up a cold start for good.** Nothing was lost. | `test_a_corrupt_member_does_not_hold_up_a_cold_start`, once, on a loaded machine. | The corrupt member had noted a later revision than a healthy one with the same log, and so passed for the furthest disk. | `test_a_disk_that_will_not_start_is_not_further_if_another_has_the_same_log`, in `test_quorum.py` |
+| **One corrupt etcd disk could hold up a cold start for good.** Nothing was lost. | `test_a_corrupt_member_does_not_hold_up_a_cold_start`, once, on a loaded machine. | The corrupt member had noted a later revision than a healthy one with the same log, and so passed for the furthest disk. | `test_two_wait_for_a_disk_that_will_not_start_unless_one_has_the_same_log`, in `test_cold_start.py` |
 
 The tests are in `tests/cluster/etcd/test_etcd_members.py`, and [etcd-disks.md](../designs/etcd-disks.md) has the whole story.
 
@@ -32,7 +32,7 @@ tests are in `crates/scheduler/tests/simulation`.
 
 | Bug | Found by | Cause | The test that holds it |
 |---|---|---|---|
-| A node that no other could reach held a job in round 0 for 33 s. | The simulation. | Each complaint expired before a second host could repeat it. | `a_slow_sick_or_half_connected_node_is_worked_around` |
+| A node that no other could reach held a job in round 0 for 33 s. | The simulation. | Each complaint expired before a second host could repeat it. | `a_slow_unhealthy_or_half_connected_node_is_worked_around` |
 | A node slowed from round two on made the job 1.5 times as long. | The simulation. | Tasks stayed pinned to its state, however long their queue. | The same. |
 | One frozen node caused three nodes' regions to be redone. | Freezing a real node in round three. | Nodes that had waited for it were taken for slow. | `nodes_that_waited_for_a_silent_peer_are_not_taken_for_slow` |
 | Healthy workers and coordinators were restarted. | The benchmark, 2 runs of 6. | Most likely a stall of etcd's disk that outlasted the lease. | None: it was checked by hand, with `strace`. |

@@ -12,7 +12,7 @@ A review found two jobs that this slowed for nothing. One whose plan was itself 
 It may now spend what it takes to do without a slow or stuck node, as before. And a job with fixed regions and `--queries`, to which the limit does not apply, lost its helpers. It again has no limit.
 
 **Test.** `test_thefts_keep_to_the_limit_though_the_regions_are_fixed` on a cluster. In the simulation, `a_job_of_fixed_regions_steals_only_as_far_as_its_limit_allows`
-and `a_cut_link_costs_a_job_of_fixed_regions_no_more_than_making_both_again`.
+and `a_cut_link_costs_a_job_of_fixed_regions_no_more_than_making_one_again`.
 For the two that were slowed, `fixed_regions_whose_plan_is_over_the_limit_do_not_wait_for_a_slow_node` and `the_limit_does_not_hold_back_the_queries_of_fixed_regions`.
 
 The other tests in `tests/cluster/jobs/test_stealing.py` required thefts under the default limit of 2, and those took their jobs to between 2.3 and 4.6. So they demanded this overrun.
@@ -23,4 +23,4 @@ If its plan is under the limit with no room to move a region, it also bears with
 
 **Its overrun was silent, too.** Three such jobs that were planned under 2 ended at 2.10 to 2.73, after a cancellation or two lost hosts, and said nothing.
 A job with fixed regions, over 1 MB of input and a plan under the limit now warns as any other does. Nothing but its messages and report changes.
-The test is `fixed_regions_warn_of_an_overrun_unless_their_plan_was_itself_over_the_limit`.
+The test is `fixed_regions_warn_of_an_overrun_even_if_their_plan_was_itself_over_the_limit`.

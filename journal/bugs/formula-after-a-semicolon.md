@@ -9,3 +9,5 @@
 **Fix.** `as_cell` also marks what follows each semicolon, and `from_cell` undoes that. Quotes would not help, since such a reader takes a quote inside a cell to the letter.
 
 **Test.** `test_no_formula_follows_a_semicolon` in `tests/local/test_exclusions.py`.
+
+**Cost.** Such text has one more mark in a CSV, which a program other than Kestrel must strip to have it to the letter.

@@ -9,3 +9,5 @@
 **Fix.** An integer that a column of under 64 bits cannot hold matches no row. One of 20 digits or more is still refused, since it may be two cards that ran together.
 
 **Test.** `test_a_card_that_came_with_a_wider_type_is_in_no_earlier_result` in `tests/local/test_comparisons.py`.
+
+**Cost.** A mistyped card that is too large for the column is no longer refused.

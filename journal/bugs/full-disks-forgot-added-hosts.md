@@ -10,3 +10,5 @@
 Labels, the witness, write-offs and markers of restores were already tried again. Nothing can be remembered if every old disk refuses every write until the restore.
 
 **Test.** The first two in `tests/cluster/host/test_full_disks.py`, and `test_a_note_that_the_disk_refused_is_written_later`.
+
+**Cost.** One more small file in each node's folder, and a write each second while the disk refuses it. Their time was not measured.

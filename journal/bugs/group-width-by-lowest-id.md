@@ -8,7 +8,7 @@
 
 **Fix.** Every pair of its anchors is measured.
 
-**What an independent check of the fix found.** A stray point between two repeated vectors can be a set's anchor, which gave 0.0015 for 0.002. The true diameter would need the vectors of all members in one task, and the scoring stages have none. So the manual's definition now names the anchors. Measuring every repeated vector would send up to one in k + 1 of all vectors to that task, and compare each pair. Any bounded choice among them can miss the farthest pair. So this is open.
+**What an independent check of the fix found.** A stray point between two repeated vectors can be a set's anchor, which gave 0.0015 for 0.002. The true diameter would need the vectors of all members in one task, and the scoring stages have none. So the manual's definition now names the anchors. Measuring every repeated vector would send up to one in k + 1 of all vectors to that task, and compare each pair. Any bounded choice among them can miss the farthest pair. [A better anchor](stray-point-as-anchor.md) mended it.
 
 **Test.** `test_a_groups_width_does_not_depend_on_its_ids` in `tests/local/test_scores.py`.
 

@@ -10,4 +10,4 @@
 
 **Test.** `test_ids_in_the_names_of_folders_are_not_replaced_by_numbers` and `test_a_csv_is_not_read_under_two_names` in `tests/lake/test_locations.py`.
 
-**Cost.** None.
+**Cost.** A folder that is partitioned by `id`, which used to be read, needs `--id-column none`.

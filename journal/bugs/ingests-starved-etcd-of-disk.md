@@ -10,3 +10,5 @@
 Another program can still fill the disk. Below about 3 GB a twentieth may not hold etcd's next log files.
 
 **Test.** `test_ingests_leave_a_twentieth_of_a_disk_free`.
+
+**Cost.** A node can store up to 1 GiB less, so an ingest or a job that only just fitted is refused. The time of the looks at the free space was not measured.

@@ -10,9 +10,10 @@ if they are as long.
 
 **Fix.** A stream must end with its mark, at the file's end. The other two are refused if one file's closing magic number meets the next
 one's opening. In Parquet, only the bytes that the footer leaves over are searched. Refusing all such bytes was rejected, since writers put
-indexes there.
+indexes there. Python's reader does not show where an index lies, so it searched too far, and `verify` refused a sound file with the text
+`PAR1PAR1`. A footer must now end at the seam.
 
 **Test.** `test_arrow_files_that_were_joined_or_cut` in `tests/local/test_misread_input.py`, and `test_parquet_files_that_were_joined`
-beside it.
+and the test of a false seam beside it.
 
 **Cost.** Arrow's format allows a stream without the mark, and Kestrel no longer does. An Arrow file is read once more.

@@ -12,4 +12,4 @@
 
 **Test.** `test_a_kept_column_called_vector_is_saved_beside_the_points` in `tests/local/test_index.py`.
 
-**Cost.** None.
+**Cost.** An earlier index with that collision must be built and saved again, and the previous release cannot load a new one that keeps `vector`.

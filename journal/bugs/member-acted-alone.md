@@ -25,6 +25,6 @@ Once, by hand, a job was submitted after the coordinator's member had missed a b
 
 **What is left.** Since then, [a second member is needed](lone-member-believed.md). One test was expected to fail, until [the member was found sooner](damaged-member-found-late.md).
 
-| Test | Why it stays |
+| Test | Why it was expected to fail |
 |---|---|
-| `test_an_ingest_succeeds_although_its_member_has_damaged_a_revision_that_it_compares` | The command fails with 7. It could be sent again to another member, but the two would then hold different batches until one is replaced. |
+| An ingest whose member has damaged a revision that it compares. It is now a case of `test_a_member_that_is_found_to_differ_is_replaced_before_its_next_periodic_comparison` | The command fails with 7. It could be sent again to another member, but the two would then hold different batches until one is replaced. |

@@ -10,3 +10,5 @@
 The call checks each file's footer, and not its body. So if the call fails, or the node loses a file after it, all its scratch is given up as before. Otherwise a disk that spoils every file could use up a task's 16 attempts.
 
 **Test.** `one_lost_file_costs_only_the_task_that_wrote_it` and `no_lost_file_takes_a_job_over_a_limit_that_has_room_for_a_lost_host` in `crates/scheduler/tests/simulation/waste.rs`.
+
+**Cost.** One more call to that node, which reads the footer of each of its scratch files. Its time was not measured.

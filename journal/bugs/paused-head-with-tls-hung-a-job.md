@@ -10,4 +10,4 @@
 
 **Test.** `test_a_server_that_only_accepts_is_no_head` in `tests/lake/test_head_probe.py`. The two minutes have none.
 
-**Cost.** None.
+**Cost.** A head that leaves one call unanswered for two minutes now counts as lost, even if it would have answered.

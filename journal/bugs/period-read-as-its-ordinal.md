@@ -9,3 +9,5 @@
 **Fix.** Both readers refuse them, as they do a kept one.
 
 **Test.** `test_a_period_is_not_read_as_its_count_from_1970` in `tests/local/test_misread_input.py`.
+
+**Cost.** A file whose ids or features are periods, which used to be read, must have them converted first.

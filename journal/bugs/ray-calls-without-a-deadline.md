@@ -12,4 +12,4 @@
 
 **Test.** `test_a_paused_keeper_is_given_up` and `test_a_head_that_is_lost_while_the_job_waits_for_workers_ends_it` in `tests/lake/test_ray_limits.py`.
 
-**Cost.** None.
+**Cost.** A keeper that is only paused for that long now ends the job, which must be run again.

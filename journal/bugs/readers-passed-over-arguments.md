@@ -9,3 +9,5 @@
 **Fix.** Each is refused, unless `--k` is the job's.
 
 **Test.** `test_a_column_that_a_job_lacks_is_refused` and `test_a_job_is_not_verified_as_the_answer_to_another_question` in `tests/cluster/storage/test_readers_of_feeds.py`.
+
+**Cost.** A program that passed such a name or option, to no effect, now fails.

@@ -9,3 +9,5 @@
 **Fix.** If the members must change, hosts in racks with fewer members come first. A retired host gains nothing by its rack.
 
 **Test.** `test_a_restore_on_a_spare_host_keeps_the_members_in_three_racks`.
+
+**Cost.** A former member can lose its seat to a host of another rack.

@@ -13,3 +13,4 @@
 **Test.** `tests/cluster/jobs/test_mixed_releases.py`.
 
 **Cost.** From the first upgraded control host on, jobs run on the upgraded hosts alone, and one that does not fit on those is refused. While no control host is upgraded, other upgraded hosts can still fail a job.
+That case has a test that is expected to fail, in `tests/known/test_hosts.py`. To hide upgraded workers from such a coordinator was weighed and not built: that release's head would launch them again and again.

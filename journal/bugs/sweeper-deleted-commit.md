@@ -21,11 +21,11 @@ which readers refuse with exit 12 once the winner has deleted that run's rows.
 The run found its own manifest, all its rows and no probe, which is also what it finds when a rival has kept its result and tidied up. So the sweeper now also puts a
 tombstone among the rows, `run-<run>-swept-by-<sweeper>.parquet`, before its last look at the report, and deletes it after them. A manifest without a probe does not count while another
 run's tombstone lies beside it. If that last look finds the run's own manifest, the sweeper takes its tombstone back; since someone may have relied on the manifest
-just before the tombstone came, the run leaves its rows to the sweeper. `test_a_swept_run_does_not_commit_once_its_probe_and_the_report_are_removed` and
+just before the tombstone came, the run leaves its rows to the sweeper. `test_a_swept_run_does_not_commit_once_its_marker_and_the_report_are_removed` and
 `test_a_paused_sweeper_spares_what_was_confirmed_after_all_but_parquet_was_removed` show this. It costs a write for each rival that left rows, and one or two listings.
 Where the credential may not delete, the tombstones stay with those rows.
 At first a tombstone had no bytes, so one that a killed sweeper left made other readers of Parquet refuse the whole folder. It is now a Parquet file with the result's columns and no rows
-(`test_a_sweeper_that_is_killed_leaves_no_file_that_other_readers_cannot_open`).
+(today's test is `test_readers_that_list_the_folder_see_only_the_rows_of_the_result`).
 
 **Why not otherwise.** A rival could leave a kept probe to its owner, but a killed owner's would stay for good, and a rerun could still not tell a removed probe from a tidied one.
 The sweeper could empty a row file by compare-and-swap first, but may be paused before that too, and a commit does not change the file's version.
@@ -39,7 +39,7 @@ manifest and deletes nothing, and the next run of the job replaces the result wi
 The tombstone stays: it can be taken back, earlier releases know it, and it keeps a brand off a confirmed result unless someone removes it.
 
 `test_no_run_confirms_rows_that_a_paused_sweeper_then_deletes_though_all_else_was_removed` pauses before each of the sweeper's changes in turn. It fails without the brand, as does the case of
-`test_a_swept_run_does_not_commit_once_its_probe_and_the_report_are_removed` that removes the tombstone. The brand costs one more request for each look at a report. For each rival that left rows in a bucket,
+`test_a_swept_run_does_not_commit_once_its_marker_and_the_report_are_removed` that removes the tombstone. The brand costs one more request for each look at a report. For each rival that left rows in a bucket,
 it costs a download and an upload of one file. If that fails, the rows stay, and the command says so.
 
 At first the copy went through the sweeper's temporary folder. If that was full, the job failed after its commit, as did every repeat, and the rival's rows stayed. And a file over 32 MiB that its own run deleted

@@ -22,3 +22,4 @@ A refusal was the other option, but the result is the same with any count.
 **What is left.** The time still grows with the number of borders, which is nearly the square of the regions. On the million points, replication is forecast at 4.0 for 250 regions
 and at 28.4 for 2,000, so the job itself is seven times the size. In round 1, over half of the time went to one vectorised function, probably the walk that finds the
 regions which each sampled point reaches. Only a coarser exchange would mend that. The planner does not choose such plans.
+On 200,000 points, from 125 regions to 500, the CPU time of `home` rose 16 times and that of `sketch` 8 times. `test_the_work_on_borders_grows_no_faster_than_the_regions` counts the borders' profiles, and is expected to fail.

@@ -11,3 +11,5 @@
 **What did not work.** Counting the connection's users was dropped on paper: a job for another address would silently run on the first one's cluster.
 
 **Test.** `test_two_threads_each_run_their_job_without_a_connection_of_the_callers` in `tests/lake/test_ray_limits.py`.
+
+**Cost.** Without the caller's `ray.init`, the jobs of one process run one after another.

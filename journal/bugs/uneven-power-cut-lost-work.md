@@ -10,7 +10,7 @@
 
 **What did not work.** Waiting only for their stores gave 1.43, 1.52, 2.01 and 2.07. In the third of those, regions' state was copied away from nodes that had only just returned.
 
-**Test.** `test_after_a_power_cut_a_job_awaits_the_hosts_that_it_lost_first` in `tests/cluster/jobs/test_limit_under_faults.py` holds only the rule. The whole case depends on nodes starting within 20 s, so it is no test. We ran it three times.
+**Test.** `test_after_a_power_cut_a_job_awaits_the_hosts_that_it_lost_first` in `tests/cluster/jobs/test_limit_under_faults.py` holds the rule. The test after it restarts real nodes, and demands that the job goes on only once the node that it lost first has its worker. The whole case depends on nodes starting within 20 s, so no test holds its replication. We ran it three times.
 
 **Cost.** If the coordinator's node restarts after a host was lost for good, a job with no room to start again waits up to 20 s.
 

@@ -10,6 +10,6 @@
 
 **What did not work.** Taking every segment that exists for a name was dropped on paper: one stray folder called `*` would have hidden all its siblings.
 
-**Test.** `test_only_what_the_user_wrote_is_a_pattern` in `tests/lake/test_locations.py`.
+**Test.** `test_only_what_the_user_wrote_is_a_pattern` in `tests/lake/test_locations.py`, and `test_an_empty_object_does_not_hide_the_folder_of_its_name` in `tests/cluster/storage/test_s3.py`.
 
 **Cost.** Two more requests for each leading segment with brackets in a bucket.

@@ -15,7 +15,7 @@ a dozen ways in which they disagreed, or were passed by two ingests at once. The
 
 The third was built. Only a batch whose shape is new to the dataset writes the record, so slices that are alike never disturb each other.
 Ingests of the same rows meet on keys that are named by their digests. Those are compared by revision, so one that an earlier release's drop
-left behind does no harm.
+left behind does no harm. Two cases that no key can name make a vacancy exclusive, as in the first option: [a finer unit of time](../bugs/finer-times-after-a-sentinel.md), and [rows that another ingest is about to record](../bugs/shared-small-file-at-once.md).
 
 `admission.objections` is pure. Ingest raises its first objection. Adoption collects the batches that object, and asks the disks about each.
 

@@ -32,6 +32,8 @@ Any other point may be kept or not, as the plan has it, and is ignored.
 
 The vectors ride in `Owners` and `Settled`, which were on two hosts already. `Settled`, which only small regions write, counts as control bytes, and so its vectors do too.
 
+The same argument lets [a denser point than the lowest id](../bugs/stray-point-as-anchor.md) be the anchor, as it now is.
+
 ## What still splits a bot
 
 One task compares the anchors while the job waits, so it takes only the 4,096 largest sets, and only those with more than one point in 262,144 of the job: 4,578 points at 1.2 billion.

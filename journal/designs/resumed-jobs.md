@@ -32,7 +32,7 @@ So does any failure of a resumed run that got no further, so that no folder can 
 - **The folder no longer tells two runs apart,** which `cancel` and `submit` relied on when they asked a second member of etcd. A run is now the folder and the revision that it resumed after.
 - **Kept files made the disks look small,** so the night's plan could have been refused, or have copied more, because of an analyst's stopped job. They count as free, and go once the plan is known to need the room.
 
-A node whose disk is short closes the whole folder. To delete only its own files would keep more, but would race with a job that resumes and commits them.
+A node whose disk was short at first closed the whole folder, since deleting only its own files races with a job that resumes and commits them. [That cost too much](../bugs/one-full-disk-discarded-a-job.md).
 
 ## Priorities
 

@@ -50,6 +50,10 @@ These are in order of time. The first five ran `cards`, with the earlier exchang
 | [reading-as-a-new-user](reading-as-a-new-user.md) | Can a model that has only the manual run three nights? | Yes. It was stopped once, by hosts on loopback addresses that needed `--name`. | For the manual of that day. |
 | [exceptions-in-the-documents](exceptions-in-the-documents.md) | Where did the documents promise less, or disagree? | 39 places, each mended, unavoidable or open. | Yes. |
 | [checks-of-every-promise](checks-of-every-promise.md) | Do all the promises hold after the fixes? | Five checks, their finds, and the leads that are left. | For the commits that it names. |
+| [checks-of-the-final-code](checks-of-the-final-code.md) | Do the promises hold in the end, and what did all the fixes cost? | The checks, the scripts, the main job beside `91b70f1`, and the leads that are left. | For the commits that it names. |
+| [leads-on-lists](leads-on-lists.md) | Could the other leads give a wrong list? | Four were no bugs. Some scores still pass `memory`. | Yes. |
 | [checks-of-losses-and-answers](checks-of-losses-and-answers.md) | Do the fixes for losses and wrong answers hold, and what did they cost? | Nine checks, their finds, and the leads that are left. | For the commits that it names. |
 | [do-the-tests-bite](do-the-tests-bite.md) | Does the fault check catch every planted bug, and are changed tests as strict as before? | All eighteen are caught, once the check was mended. Weakened tests are restored, and one aim for speed is missed. | For the commit that it names. |
 | [checks-of-nights-and-replication](checks-of-nights-and-replication.md) | Do the fixes for stopped nights and replication hold, and what did they cost? | Eight checks, their finds, and the leads that are left. | For the commits that it names. |
+| [closing-checks](closing-checks.md) | What did the last checks find, and what is left? | Four ways to lose data under notice, all mended; the scripts; the main job beside `91b70f1`; the leads. | For the commits that it names. |
+| [rare-failures](rare-failures.md) | Can a test fail by the luck of its draw? | One property test was wrong, and the nightly script's tests failed at midnight. Both are mended. | For the tests of that day. |

@@ -17,7 +17,7 @@ Each was made by a model that had not written the code, on real processes. None 
 
 The first check saw 102 promises hold, many on few cases, and 8 broken. It did not reach 10, 16, 17, 46, 49, 57, 58, 66, 72, 102, 114, 117 to 120, 122, 123, 128 or 129. The next two covered 10, 58, 119 and 122.
 
-**No independent check has run** the fixes to the scheduler, the packing of far rows, the name resolver, the disks' reserve, the choice of etcd's members, the night's late lists, `--where`, `--exclude` and CSV, or the last ones to adoption and to decimals.
+[Later checks](checks-of-the-final-code.md) took up what these had not run: the fixes to the scheduler, the packing of far rows, the name resolver, the disks' reserve, the choice of etcd's members, the night's late lists, `--where`, `--exclude` and CSV, and the last ones to adoption and to decimals.
 
 **What this teaches.** Most of the wrong answers concern batches without ids, or their order, across a restore. Such a batch has no identity but its contents, so each rule that finds one more repeat refuses some new rows, and each relaxation lets a repeat in.
 An earlier release's batches have no place in the order, and each way to infer one has had a counter-example.
@@ -37,31 +37,20 @@ The last run waited 85 s for its host's processors, and the others 9 to 33 s. Th
 
 ## The scripts of the known bugs
 
-On `d2d49a25`, 136 of the 147 scripts ran once, without their controls, and each passed. They include all 24 for losses and all 32 for other promises. Time ran out for the others, among them all 11 for replication.
+On `d2d49a25`, 136 of the 147 scripts ran once, without their controls, and each passed. They include all 24 for losses and all 32 for other promises. The 11 for replication ran later. Ten passed, and one showed [state that was copied past the limit](../bugs/state-was-copied-past-the-limit.md).
 
 ## Leads that nobody followed
 
 ### Seen once
 
-- With every disk full, a job exited with 8, where 9 is promised.
-- A batch of nine rows without ids, amid new rows, was added again. Under cosine, an orphan's copy that is ingested again has another digest.
-- `up --cores` with the file's own values exits with 0, and leaves `confine` off. `--reject-to s3://...` exits with 1.
-- A feed that exactly copies an earlier day's exits with 4, and leaves no list.
 - One worker that cannot reach S3 seemed to delay a commit by all of `--wait`. Draining every node of a Ray gave a replication of 3.6 and 5.8, under a limit of 10.
-- After a takeover, nodes that had no workers yet had 0.57 of state copied away, past the limit. A restart now avoids that, but why the budget allowed it is unexplained.
 
 ### From reading
 
-- If the very first night's own feed has the odd type, older feeds are refused, and that day is listed against itself alone, with exit 3. The night's notes are never deleted.
+- The night's notes are never deleted.
 - A column that grew from integers to decimals refuses NaN, and a coordinator of `91b70f1` would fail its export. A binary partition of Delta is kept as escaped text.
-- `verify` after `--reject-to` does not set aside a repeat across two paths of one of several batches.
-- Your own etcd, if it is begun anew, still has generation 0 in the order of batches. An orphan that is discarded while its holders are down is noted by nobody.
-- A batch of equal vectors is compared at only 16 places and the tail. A remake of a result of `91b70f1` that left out rows of matrices now fails.
 - An ingest without ids reads its input once more, and adoption reads such batches. Neither was timed.
-- Another program can still fill etcd's disk, and the manual has no way out for disks that are full already. Under about 3 GB, the reserve may not hold etcd's next log.
-- A refused note of a removal is retried from memory, so a rejoin loses it. `restore` still names a full host as a member. A host that dies as a learner may block a restore.
-- `twins._has_lost_a_file` counts dead holders. `disk_room.py` overstates the room of an added host of several nodes.
-- On six hosts, a restart while a rack is away seems to leave `DOUBT`. A rack of two that is lost before the members' pledges is not tested.
-- A failed `ID@again` keeps its alert after the result is readable again.
+- Another program can still fill etcd's disk. Under about 3 GB, the reserve may not hold etcd's next log.
+- `disk_room.py` overstates the room of an added host of several nodes.
+- A rack of two that is lost before the members' pledges is not tested.
 - The store's first lookup of a name is outside a call's timeout, for up to 12 s.
-- For a wrong MTU, padding only the ping of the coordinator would let a standby with that fault unseat healthy ones. Its pings of the other control hosts need it too.

@@ -74,7 +74,6 @@ Most come from reading, and were not staged.
 ### Hosts, racks and restores
 
 - The ring of liveness probes and the coordinator's standby (`jobs/standby.py`) still go by the host's file, so an added host's death is noticed only by its lease.
-- Orphans are not handed over on notice (a stated exception of P75).
 - The guards against late writes in `etcd write-off`, a node's join and the opening of an upload have no test of their own. Nor has the order in which a host with notice takes its files (a silent partner's first).
 - `etcd replace` that is interrupted, and repeated with another NEW, may never remove OLD.
 - `restore HOST_DIR/etcd/data` pauses the member, and the supervisor restarts one that is paused for 10 s, perhaps while a large database is being read.

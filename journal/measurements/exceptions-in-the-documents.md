@@ -20,8 +20,8 @@ The numbers are those of [the promises](../../docs/promises.md). *Unavoidable* r
 | 13 | 39, 60 | `status` counts a corrupt copy for a round of the scrub. | Unavoidable: a disk tells of a flipped bit only when it is read. The slower round under load is a choice, which `scrub_mib_per_second` offsets. |
 | 14 | 60 | Leases grow to 60 s at 200 hosts. | Some delay is unavoidable, since silence is all that shows a death. Its length is a choice, which keeps etcd's renewals level. Jobs do not wait for it. |
 | 15 | 41 | A stopped job's scratch stays for 12 hours. | Unavoidable beside 42 and 76: without those files its retry copies everything again. They go at once if a disk is short, or the job is deleted. |
-| 16 | 48 | Small limits, and some scores, pass `--memory`. | **Open,** and not attempted. |
-| 17 | 50 | `verify` checks no groups, `dim`, `id_type` or scaled scores. | Mended for a folder's `dim` and `id_type`. **Open,** and not attempted, for the others. |
+| 16 | 48 | Small limits, and some scores, pass `--memory`. | **Open.** [No small change mends it](leads-on-lists.md), and none was built. |
+| 17 | 50 | `verify` checks no groups, `dim`, `id_type` or scaled scores. | Mended for a folder. **Open** for the groups of a job on a cluster, which are checked once it is exported. |
 | 18 | 51 | `verify` exits with 5 once a batch is dropped. | Unavoidable: the points have left the disks, as 41 promises. |
 | 19 | 10 | Some cut logs of tables go unseen. | Unavoidable: [a cut commit](../bugs/cut-delta-commit.md) can equal a smaller one, byte for byte. |
 | 20 | 2, 11 | Integers beyond 2^53 are refused, and extreme distances become zero or infinity. | Unavoidable under the definitions: distances are summed in float64, and stored as float32. The lists are right. |

@@ -28,3 +28,9 @@ Seeds 1046 and 1065 ended over 0.2 above theirs on a cluster, and under them in 
 
 **The cost is time.** A job whose true bytes leave no room for a lost host now gets fewer regions. Seed 1031, of 5M points with sentinels, went from eight regions and 1.71 to one region.
 So did two of three jobs of 200,000 points with 7 to 10% of their values missing, which had ended near 2.0 in twelve regions.
+
+## After the direct exchange kept room for a host
+
+Seeds 1118 to 1149 ran again with [that fix](../bugs/direct-exchange-left-no-room.md), on five cores of an overloaded machine. None of the 32 ended over 2, and the highest was 1.75.
+Three had one region, where five had before: seed 1127 got two and ended at 1.10, and 1137 got three and ended at 1.23.
+Of the 30 digests that we compared with the second sweep's, 12 differed. For each of those, 91b70f1 gave the new digest on this machine, so again the generated points differ.

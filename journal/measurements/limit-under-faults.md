@@ -49,6 +49,19 @@ With that fix switched off, and on partly other cases, the worst were 0.68 and 0
 We tried giving up the state that a task writes on a node which no longer holds its inputs. That mended two of the first four, and passed every simulated test.
 On a real cluster with a broken link it then ran one `measure` 936 times, and the job never ended. Probably a real task need not read every input, as a simulated one does, and so seemed to have lost one. We took it out again.
 
+A third search, after [the copies of state were mended](../bugs/state-was-copied-past-the-limit.md), put one fault into each of 3,000 jobs of one to six regions. Twelve passed the limit, as before that fix, and at worst by 0.30.
+Seven had a host that none could reach, four a full disk, and one a lost file. Only two had copied state, and those were over by 0.07 and 0.06.
+In the others a region was rebuilt, after attempts that had read their inputs and failed. Six were over by 0.03 or less. The other four were thought past saving, and so gave the rebuild scouts.
+So such a fault costs at least a loss and one failed attempt, since only a failure reveals it. That explains a few hundredths. It does not show that all the failures were needed, or that those four were past saving:
+one was projected at 2.05 under a limit of 2.00, and had 1.93 beside its scouts' bytes. We did not find out why.
+
+## Several short faults
+
+With two to four faults of under 8 s each, 116 of 3,000 simulated jobs pass a limit that has room for one lost host. In 88 the first fault meets `home` or `index`. We take it that two attempts at those were cut short after they had read the region's points, but did not read each.
+
+A takeover while two hosts are away is another kind. Each receipt is on two nodes, and a coordinator reads them only once. It runs the tasks again whose receipts it lacks, and charges the first runs too: 3.97 at worst, for a calm 1.61.
+It [now waits](../bugs/takeover-missed-receipts.md) up to 20 s for one of those hosts. The simulation has no such wait, so its figure stands for hosts that stay away longer.
+
 ## Two late losses among six hosts
 
 A region that is lost in the last round must read and send everything again. So with `R` equal regions, `m` rebuilds take a job of `r` to at least `r × (1 + m / R)`.
@@ -62,6 +75,9 @@ The second loss here is the host that has just rebuilt the first one's region. T
 | 3 | 1.11 | 2 | 1.85 | 1.86 |
 | 4 | 1.22 | 2 | 1.83 | 2.72, which we did not explain. The trial holds every `finish`, so sound owners may have seemed stuck. |
 | 6, the planner's choice | 1.39 | 3 | 2.08 | 2.18 before; 1.87 after, in a run that read only two regions' points again |
+
+Where the second host is also the coordinator's, the takeover comes while both are away. Two such runs with six regions ended at 2.50 and 2.52, and one without a takeover at 1.87. Since [the new coordinator waits](../bugs/takeover-missed-receipts.md), both end alike.
+Before [the copies of state were mended](../bugs/state-was-copied-past-the-limit.md), one such run, on other nodes, ended at 2.02, and three without at 1.88. None of them copied state.
 
 So the usual plan cannot fit three rebuilds, but a plan on half of the hosts did fit this case. We did not make that the default: every job on a small cluster would leave half of its hosts idle, and a third loss would pass the limit all the same.
 A lower `--max-replication` buys that room.
@@ -79,7 +95,9 @@ A lower `--max-replication` buys that room.
 | 1192 | 1.79 | 1.77 | 1.78 | 1.96 |
 
 So one region was forced for the first, and the others could have had four. The forecast's margin explains a part. But for 1127 and 1192 the draft of two regions took the direct exchange, at 1.42 and 1.32, which has no room for a lost host.
-`make` in `choose/planner.rs` asks for that room only where racks are named. To ask for it always is the next thing to try. It costs only time as it is.
+[That is mended](../bugs/direct-exchange-left-no-room.md). What is left is the forecast's error, which has either sign. With two regions, seed 1129 was forecast at 1.25 and ended at 1.52.
+The data of `test_codes_for_missing_values_do_not_put_a_job_on_one_node` was forecast at 1.34, 1.49 and 1.63 for two, three and four regions, and ended at 1.15, 1.29 and 1.45.
+No margin can take the second job's plans and refuse the first's, so only a better forecast would mend it. It costs only time.
 
 ## Waiting for a host
 
@@ -96,6 +114,17 @@ So no plan keeps the limit once the first run has spent over 1.2 to 1.4. Below t
 Notice and `drain` do not hand it over. Only a running job's schedule knows which files are still needed, and can count their copies.
 We weighed copying the host's whole folder, and did not build it. On four nodes, in a job of `ledger` that was cancelled in `merge`, each node's scratch was 0.86 to 0.93 of the input. Copying it would pass the limit.
 Making the files again costs what a lost host does, and the plan has room for one of those.
+
+We then measured the leanest hand-over there could be, in which the schedule itself copies only what is still needed. A job of 1.20 in four regions was cancelled, one of four nodes was drained, and the job was resumed.
+Either that node stayed up and the limit was lifted, or it was killed.
+
+| Cancelled in | Its work is copied | Its work is made again |
+|---|---|---|
+| `match` | 1.69 | 1.36 |
+| `merge` | 1.76 | 1.60 |
+| `finish` | 1.85 | 1.45 |
+
+A region's index and lists are about 1.8 times its input, and its points travel at 0.6. So a hand-over would save time, and never helped this job to keep its limit.
 A host that returns with its disk brings the work back.
 
 ## Two parts of a search on one core

@@ -57,3 +57,7 @@ Each cell has the figure at 1,200 batches, and then at 12,000.
 | delete, collect | 6.2, 14.6 | 0.6, 1.0 | 5.4, 25.5 | 171, 289 | 244, 298 |
 
 Only `run` grew clearly more than tenfold in time: 17 times, for 14.5 times as many batches with a repeat. The nodes' CPU includes their maintenance, which passes over every folder every two seconds. No night has run at 30,000.
+
+One part does grow as a square. Each batch is a shard with tasks of its own, four nodes take a step of the schedule for every few tasks, and each step lists all that are left.
+In the simulation a step took 0.3 ms with 1,200 shards and 1.9 ms with 4,800, and there were three times as many steps. One step allocates 0.4 MB with 1,200 shards, and 5.1 MB with 12,000.
+We did not measure its share of the 497 s. The schedule finds its needs afresh at each step so that it need remember no loss, and to keep them between steps is no small change.

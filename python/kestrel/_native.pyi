@@ -126,6 +126,8 @@ class StoreClient:
         """The same connections, giving up on a peer after that much silence, or that long in all."""
     def suspects(self, peer: _Peer) -> bool:
         """Whether the peer or its disk has just failed, so that it had better be tried last."""
+    def seconds_since_failure(self, peer: _Peer) -> float:
+        """How long ago the peer or its disk last failed. Infinite if it never has, or has answered since."""
     def put(self, peer: _Peer, name: str, data: bytes | Blob) -> StoredFile: ...
     def get(self, peers: _list[_Peer], name: str, checksum: str | None = None) -> bytes:
         """Read the first good copy."""

@@ -7,7 +7,7 @@ import shutil
 import subprocess
 import sys
 from concurrent.futures import ThreadPoolExecutor
-from datetime import date, timedelta
+from datetime import UTC, datetime, timedelta
 from pathlib import Path
 
 import numpy as np
@@ -18,12 +18,16 @@ from kestrel.errors import ConflictError, InputError
 
 from tests.examples import examples
 
+START = datetime.now(UTC)
+#: A time zone in which the tests begin at noon, so that the script's day does not change under them.
+NOON_ZONE = f"NOON{START.hour - 12:+}"
+
 
 def days_ago(count: int) -> str:
-    return str(date.today() - timedelta(count))
+    return str(START.date() - timedelta(count))
 
 
-def night(rig, *day: str, keep: str = "card_id") -> int:
+def night(rig, *day: str, keep: str = "card_id", zone: str = NOON_ZONE) -> int:
     (rig.folder / "frozen.csv").touch()
     [(_, script)] = examples("nightly.md")
     script = script.replace("/etc/kestrel/cluster.toml", str(rig.cluster.file))
@@ -33,7 +37,7 @@ def night(rig, *day: str, keep: str = "card_id") -> int:
     script = re.sub(r"/(feeds|reports|backups)/", rf"{rig.folder}/\1/", script)
     path = f"{Path(sys.executable).parent}:{os.environ['PATH']}"
     return subprocess.run(
-        ["sh", "-euc", script, "nightly", *day], env=os.environ | {"PATH": path}, check=False
+        ["sh", "-euc", script, "nightly", *day], env=os.environ | {"PATH": path, "TZ": zone}, check=False
     ).returncode
 
 
@@ -97,12 +101,13 @@ def test_three_nights_of_ordinary_feeds_end_with_each_days_planted_cards(start_r
 
 
 def test_a_night_whose_ingest_fails_still_makes_room(rig):
-    """Here its feed is empty. Full disks fail an ingest likewise, and would on every later night."""
+    """Here its feed is damaged. Full disks fail an ingest likewise, and would on every later night."""
     for folder in ("reports", f"feeds/{days_ago(0)}"):
         (rig.folder / folder).mkdir(parents=True)
+    (rig.folder / f"feeds/{days_ago(0)}/part.parquet").write_bytes(b"PAR1, and no more")
     rig.client.ingest("cards", rig.points(50), batch=days_ago(40))
     rig.client.run("cards", days_ago(40))
-    assert night(rig)
+    assert night(rig) == InputError.exit_code
     assert not rig.client.jobs() and not rig.client.datasets()
     rig.until(lambda: not rig.folders_on_disks())
     for folder in ("reports", "feeds"):
@@ -201,6 +206,68 @@ def test_a_bad_old_feed_does_not_set_the_types_of_a_new_dataset(start_rig):
     assert len((rig.folder / f"reports/{days_ago(0)}.csv").read_text().splitlines()) == 1 + 50
 
 
+@pytest.mark.parametrize("odd", [1, 3])
+def test_nor_does_any_one_odd_feed_among_three(start_rig, odd):
+    rig = start_rig(2)
+    for folder in ("reports", "backups", *(f"feeds/{days_ago(age)}" for age in (1, 2, 3))):
+        (rig.folder / folder).mkdir(parents=True)
+    for age in (1, 2, 3):
+        parquet(rig, 50, 1000 * age).rename(rig.folder / f"feeds/{days_ago(age)}/part.parquet")
+    bad = rig.points(5, 100).append_column("card_id", [["text"] * 5])
+    pq.write_table(bad, rig.folder / f"feeds/{days_ago(odd)}/part.parquet")
+    assert night(rig, days_ago(1)) == InputError.exit_code
+    assert {batch.name for batch in rig.client.batches("cards")} == set(map(days_ago, {1, 2, 3} - {odd}))
+    assert (rig.folder / f"reports/{days_ago(1)}.csv").exists() == (odd != 1)
+
+
+def test_nor_does_an_odd_feed_after_an_empty_one(start_rig):
+    rig = start_rig(2)
+    feeds = {age: rig.folder / f"feeds/{days_ago(age)}" for age in range(4)}
+    for folder in (rig.folder / "reports", rig.folder / "backups", *feeds.values()):
+        folder.mkdir(parents=True)
+    (feeds[3] / "_SUCCESS").touch()
+    pq.write_table(rig.points(5, 100).append_column("card_id", [["text"] * 5]), feeds[2] / "part.parquet")
+    for age in (0, 1):
+        parquet(rig, 50, 1000 * age + 1000).rename(feeds[age] / "part.parquet")
+    assert night(rig) == InputError.exit_code
+    assert {batch.name for batch in rig.client.batches("cards")} == {days_ago(0), days_ago(1)}
+
+
+@pytest.mark.parametrize(("honest", "is_new"), [(3, True), (1, True), (1, False)])
+def test_a_replay_never_takes_the_place_of_the_older_feed(start_rig, honest, is_new):
+    """The replay comes two days later, or is the night's own feed."""
+    rig, replay = start_rig(2), max(honest - 2, 0)
+    feeds = {age: rig.folder / f"feeds/{days_ago(age)}" for age in range(honest + 1)}
+    for folder in (rig.folder / "reports", rig.folder / "backups", *feeds.values()):
+        folder.mkdir(parents=True)
+    for age, feed in feeds.items():
+        parquet(rig, 50, 1000 * age).rename(feed / "part.parquet")
+    shutil.copy(feeds[honest] / "part.parquet", feeds[replay])
+    if not is_new:
+        rig.client.ingest("cards", parquet(rig, 50, 9000), batch="reference", keep="card_id")
+    assert night(rig) == ConflictError.exit_code
+    taken = {batch.name for batch in rig.client.batches("cards")} - {"reference"}
+    assert taken == {days_ago(age) for age in feeds if age != replay}
+
+
+def test_a_replay_stays_refused_once_its_original_has_expired(start_rig):
+    rig, (original, replayed, today) = start_rig(2), map(days_ago, (30, 1, 0))
+    feeds = {day: rig.folder / f"feeds/{day}" for day in (original, replayed, today)}
+    for folder in (rig.folder / "reports", rig.folder / "backups", *feeds.values()):
+        folder.mkdir(parents=True)
+    for number, feed in enumerate(feeds.values()):
+        parquet(rig, 50, 1000 * number).rename(feed / "part.parquet")
+    own = (feeds[replayed] / "part.parquet").rename(rig.folder / "own.parquet")
+    shutil.copy(feeds[original] / "part.parquet", feeds[replayed])
+    assert night(rig, replayed) == ConflictError.exit_code
+    (feeds[replayed] / "_SUCCESS").touch()
+    assert night(rig, today) == ConflictError.exit_code
+    assert [batch.name for batch in rig.client.batches("cards")] == [today]
+    assert not (cards := rig.folder / f"reports/{replayed}.csv").exists()
+    own.replace(feeds[replayed] / "part.parquet")
+    assert night(rig, today) == 0 and cards.exists()
+
+
 def test_tomorrows_night_counts_as_the_latest(rig, capfd):
     (reports := rig.folder / "reports").mkdir(exist_ok=True)
     (reports / ".latest").write_text(f"{days_ago(-1)}\n")
@@ -209,9 +276,8 @@ def test_tomorrows_night_counts_as_the_latest(rig, capfd):
     assert code == InputError.exit_code and "over 6 days before" in capfd.readouterr().err
 
 
-def test_a_day_whose_midnight_summer_time_skips_is_a_day(rig, monkeypatch, capfd):
-    monkeypatch.setenv("TZ", "EET-2EEST,M4.5.5/0,M10.5.4/24")
-    assert night(rig, "2023-04-28") == InputError.exit_code
+def test_a_day_whose_midnight_summer_time_skips_is_a_day(rig, capfd):
+    assert night(rig, "2023-04-28", zone="EET-2EEST,M4.5.5/0,M10.5.4/24") == InputError.exit_code
     assert re.fullmatch(r"nightly: (there is no feed|\S+ is over 6 days) .*\n", capfd.readouterr().err)
 
 

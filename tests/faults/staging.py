@@ -40,10 +40,10 @@ class Machines:
             self.cluster.named(status["ray"]["head"]),
         }
 
-    def run_until_the_last_round(self) -> None:
+    def run_until_the_last_round(self, *options: str) -> None:
         (self.failpoints.folder / "task.finish.start").write_text("sleep 1")
         (self.failpoints.folder / "task.finish.computed").write_text("always hold")
-        self.commands.kestrel("run", "cards", "--job=night", "--detach")
+        self.commands.kestrel("run", "cards", "--job=night", "--detach", *options)
         Rig.until(lambda: self.failpoints.held("task.finish.start"))
 
     def finish(self) -> dict:

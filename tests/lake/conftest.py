@@ -6,12 +6,12 @@ from .sandbox import S3Server, Sandbox, can_isolate
 
 
 @pytest.fixture(scope="module")
-def sandbox(tmp_path_factory):
-    """Three Ray nodes of one CPU, each in its own namespaces, and an S3 server."""
+def sandbox(request, tmp_path_factory):
+    """Three Ray nodes of one CPU, or the module's `SANDBOX_NODES`, each in its own namespaces, and an S3 server."""
     if not can_isolate():
         pytest.skip("needs root, for namespaces")
     folder = tmp_path_factory.mktemp("ray")
-    with Sandbox(folder) as started:
+    with Sandbox(folder, getattr(request.module, "SANDBOX_NODES", 3)) as started:
         yield started
     shutil.rmtree(folder / "s3")
 

@@ -6,7 +6,6 @@ other nodes and the S3 server. Otherwise the nodes share this machine's, and can
 
 import contextlib
 import os
-import random
 import secrets
 import shutil
 import signal
@@ -22,7 +21,7 @@ from pathlib import Path
 import boto3
 
 from tests.files import find_files
-from tests.ports import free_port
+from tests.ports import PORTS, free_port
 
 BIN = Path(sys.executable).parent
 BUCKET = "lake"
@@ -191,9 +190,9 @@ class Sandbox(contextlib.ExitStack):
         self.folder, self._cpus, self.is_isolated, self._made = folder, cpus, can_isolate(), 0
         self.failpoints, self.nodes = folder / "failpoints", []
         self.failpoints.mkdir(parents=True)
-        self._subnet = (
-            f"10.{random.SystemRandom().randrange(202, 250)}.{random.SystemRandom().randrange(256)}"
-        )
+        # This machine has a route to every sandbox, so no two may share a subnet. Ports are handed out in turn.
+        turn = PORTS.index(free_port())
+        self._subnet = f"10.{202 + turn // 256}.{turn % 256}"
         try:
             self._start(nodes, env or {})
         except BaseException:

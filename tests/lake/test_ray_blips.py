@@ -12,19 +12,12 @@ import pytest
 
 from tests.known.marks import known_but_not_run
 
-from .sandbox import Sandbox, can_isolate, finish, send, wait_for
+from .sandbox import finish, send, wait_for
 from .test_ray_resume import keepers
 
 #: Longer than the driver takes to miss a worker.
 BLIP_SECONDS = 6
-
-
-@pytest.fixture(scope="module")
-def sandbox(tmp_path_factory):
-    if not can_isolate():
-        pytest.skip("needs root, for namespaces")
-    with Sandbox(tmp_path_factory.mktemp("ray"), nodes=1) as started:
-        yield started
+SANDBOX_NODES = 1
 
 
 @contextlib.contextmanager

@@ -20,19 +20,12 @@ from tests.known.marks import known_but_not_run
 from tests.ports import free_port
 
 from .faults import require_nothing_held
-from .sandbox import Sandbox, can_isolate, descendants, finish, send, wait_for
+from .sandbox import Sandbox, descendants, finish, send, wait_for
 from .test_ray_resume import keepers
 
 ON_RAY = ("--ray", "auto", "--workers", 1, "--regions", 4, "--scores", "--quiet")
-
-
-@pytest.fixture(scope="module")
-def sandbox(tmp_path_factory):
-    """One node, so that a worker's successor finds what it left."""
-    if not can_isolate():
-        pytest.skip("needs root, for namespaces")
-    with Sandbox(tmp_path_factory.mktemp("ray"), nodes=1) as started:
-        yield started
+#: So that a worker's successor finds what it left.
+SANDBOX_NODES = 1
 
 
 @pytest.fixture
@@ -239,3 +232,66 @@ def test_a_driver_whose_own_node_is_paused_says_that_it_cannot_connect(job, tmp_
         send(called(sandbox, "raylet"), signal.SIGSTOP)
         done = sandbox.run(*job, "--wait", "1s", check=False)
     require_one_line(done, errors.UnavailableError.exit_code, "cannot connect to Ray")
+
+
+BESIDE_A_JOB_THAT_WAITS = """import sys, time, kestrel, ray
+from concurrent.futures import ThreadPoolExecutor
+
+ray.init("auto")
+stranger = ray.remote(num_cpus=1)(type("Stranger", (), {"ready": lambda _: True})).remote()
+ray.get(stranger.ready.remote())
+with ThreadPoolExecutor() as pool:
+    waiting = pool.submit(kestrel.knn_on_ray, sys.argv[1], sys.argv[2], workers=2, wait_seconds=240)
+    while ray.available_resources().get("CPU"):
+        time.sleep(0.1)
+    kestrel.knn_on_ray(sys.argv[1], sys.argv[3], workers=1, wait_seconds=120)
+    ray.kill(stranger)
+    waiting.result()
+"""
+
+
+def test_a_job_that_waits_for_more_workers_does_not_hold_up_another(job, tmp_path):
+    outputs = [tmp_path / "wide", tmp_path / "narrow"]
+    with Sandbox(tmp_path / "two", nodes=2) as sandbox:
+        sandbox.run(job[1], *outputs, program=[sys.executable, "-c", BESIDE_A_JOB_THAT_WAITS])
+    assert all((output / "_report.json").exists() for output in outputs)
+
+
+BESIDE_A_JOB_THAT_RUNS = """import os, sys, time, kestrel, ray
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+from kestrel.ray.keeper import are_jobs_too_many
+
+def until(condition):
+    while not condition():
+        time.sleep(0.1)
+
+def submit(output, workers):
+    pool.submit(kestrel.knn_on_ray, points, output, workers=workers, threads=1, regions=4, wait_seconds=600)
+
+points, failpoints, *outputs = sys.argv[1:]
+ray.init("auto")
+stranger = ray.remote(num_cpus=2)(type("Stranger", (), {"ready": lambda _: True})).remote()
+ray.get(stranger.ready.remote())
+with ThreadPoolExecutor() as pool:
+    submit(outputs[0], 1)
+    until(lambda: list(Path(failpoints).glob("task.plan.start.*")))
+    submit(outputs[1], 2)
+    until(lambda: not ray.available_resources().get("CPU"))
+    print(are_jobs_too_many(is_overdue=True))
+    submit(outputs[2], 1)
+    until(lambda: are_jobs_too_many(is_overdue=True))
+    print(are_jobs_too_many(is_overdue=False), flush=True)
+    os._exit(0)
+"""
+
+
+def test_an_overdue_job_gives_way_to_one_that_waits_and_not_to_one_that_runs(job, tmp_path):
+    """Ray has four CPUs, which the jobs would fit in but for other work."""
+    outputs = [tmp_path / name for name in ("runs", "overdue", "waits")]
+    with Sandbox(tmp_path / "four", nodes=1, cpus=4) as sandbox:
+        sandbox.hold("task.plan.start")
+        done = sandbox.run(
+            job[1], sandbox.failpoints, *outputs, program=[sys.executable, "-c", BESIDE_A_JOB_THAT_RUNS]
+        )
+    assert done.stdout.split() == ["False", "False"]

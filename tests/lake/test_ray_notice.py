@@ -2,6 +2,7 @@
 
 import json
 import sys
+from collections import Counter
 
 import kestrel
 import numpy as np
@@ -42,7 +43,10 @@ def test_nodes_that_are_drained_in_turn_cost_no_task(sandbox, tmp_path):
     sandbox.release()
     finish(driver)
     report = json.loads((tmp_path / "out/_report.json").read_text())
-    done = [tuple(span["task"].values()) for span in report["timeline"] if span["ending"] == "done"]
-    assert len(done) == len(set(done))
+    # Before the first match, and so before any drain, a late task may rightly have got a second attempt.
+    calm_until = min(span["start"] for span in report["timeline"] if span["task"]["stage"] == "match")
+    spans = [span for span in report["timeline"] if span["ending"] == "done"]
+    runs = Counter(tuple(span["task"].values()) for span in spans)
+    assert not [each for each in spans if each["start"] >= calm_until and runs[*each["task"].values()] > 1]
     assert sum(fault["what"] == "handed over and left" for fault in report["faults"]) == 2
     assert report["digest"] == kestrel.knn(tmp_path / "in.npy", 5).report["digest"]

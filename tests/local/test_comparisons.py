@@ -1,5 +1,6 @@
 """Questions that set a result beside something else: an earlier result, its own input, or queries."""
 
+from itertools import combinations, product
 from types import SimpleNamespace
 
 import kestrel
@@ -31,6 +32,8 @@ def compared(earlier: str, later: str, asked: str) -> list[str]:
         ("@1 @2.a @2.b", "@3.a", "@3*", "@2.a @2.b"),
         ("@1 @2.a @2.b", "@3", "@3", "@2.a @2.b"),
         ("@2.a @2.b", "@3.a @3.b", "@3.a", "@2.a"),
+        ("@2.a @2.b @2.c", "@3.a @3.b", "@3*", "@2.a @2.b @2.c"),
+        ("@2.a @2.b", "@3.a", "@3.a", "@2.a"),
         ("@1 @2 @3", "@4", "@3 @4", "@2 @3"),
         ("@1 @2.a", "@2.b", "@2*", "@2.a"),
         ("@1T00 @1T23", "@2T00", "@2T00", "@1T23"),
@@ -39,10 +42,53 @@ def compared(earlier: str, later: str, asked: str) -> list[str]:
         ("@1T18.a @2T06.a", "@2T18.a", "@2T18*", "@2T06.a"),
         ("sun mon.a mon.b", "tue.a", "tue*", "mon.a mon.b"),
         ("sunday monday", "tuesday", "tuesday", "monday"),
+        ("@1.0600 @1.1805", "@2.0600 @2.1810", "@2.0600 @2.1810", "@1.0600 @1.1805"),
+        ("@1 @1.late", "@2", "@2", "@1 @1.late"),
+        ("@1 @1.late", "@2 @2.late", "@2", "@1"),
+        ("@1.a @1.b @2.a", "@2.b", "@2.b", "@2.a"),
+        ("@1.eu1 @1.jp", "@2.eu2 @2.jp", "@2.eu* @2.us*", "@1.eu1"),
+        ("@1.eu1 @1.na1", "@2.eu1 @2.us1", "@2.eu* @2.us*", "@1.eu1 @1.na1"),
+        ("@1.a @1.b @2.a", "@2.b1 @2.b2", "@2.b*", "@2.a"),
+        ("2026-02-28 @1", "@2", "2026-03-*", "@1"),
+        ("@1.b @2.a @2.b", "@3.a", "*.a", "@2.a"),
+        ("reference @1 notes", "@2", "reference @2*", "@1 reference"),
     ],
 )
 def test_a_day_stands_in_for_a_day(earlier, added, asked, expected):
     assert compared(earlier, f"{earlier} {added}", asked) == batches(expected)
+
+
+def some_of(slices: tuple[str, ...]) -> list[tuple[str, ...]]:
+    return [each for count in range(len(slices)) for each in combinations(slices, count + 1)]
+
+
+def as_the_manual_says(old: set[str], new: set[str], asked: set[str]) -> set[str] | None:
+    """The slices of the earlier day that are compared, or None for a refusal. A batch named as its day is slice ""."""
+    if asked == {"*"} or asked == new == {""}:
+        return old
+    if asked <= old:
+        return asked
+    return old if asked == new or old <= asked else None
+
+
+@pytest.mark.parametrize("star", ["", "*"])
+@pytest.mark.parametrize("days", [("@1", "@2", "@3"), ("sun", "mon", "tue")], ids=["dates", "words"])
+def test_every_choice_of_slices_is_compared_as_the_manual_says(days, star):
+    slices = ("", ".a", ".b", ".c")
+
+    def names(day: int, own) -> str:
+        return " ".join(days[day] + each for each in own)
+
+    for old, new in product(some_of(slices), repeat=2):
+        earlier = f"{names(0, slices)} {names(1, old)}"
+        for asked in [("*",), *some_of(new)]:
+            written = [each + star * each.startswith(".") for each in asked]
+            question = earlier, f"{earlier} {names(2, new)}", names(2, written)
+            if expected := as_the_manual_says(set(old), set(new), set(asked)):
+                assert compared(*question) == sorted(batches(names(1, expected))), question
+            else:
+                with pytest.raises(errors.InputError, match="--exclude"):
+                    compared(*question)
 
 
 @pytest.mark.parametrize(
@@ -147,6 +193,42 @@ def test_a_card_with_a_remark_is_not_passed_over(tmp_path, capsys):
         capsys.readouterr()
         assert cli.main(["outliers", out, "--by=card", f"--exclude=card=@{frozen}"]) == code
     assert sorted(row[:2] for row in capsys.readouterr().out.splitlines()[1:]) == ["C7", "C8"]
+
+
+@pytest.mark.parametrize("column", ["id", "card"])
+@pytest.mark.parametrize("kind", [pa.int64(), pa.float64(), pa.decimal128(22, 2)], ids=str)
+def test_nor_is_a_number_with_a_remark_taken_for_a_title(tmp_path, column, kind):
+    vectors = list(np.random.default_rng(0).standard_normal((30, 4), np.float32))
+    numbers = pa.array(range(4700, 4730))
+    rows = pa.table({"id": numbers, "vector": vectors, "card": numbers.cast(kind)})
+    pq.write_table(rows, tmp_path / "a.parquet")
+    out, frozen = str(tmp_path / "out"), tmp_path / "frozen.csv"
+    assert cli.main(["knn", str(tmp_path / "a.parquet"), out, "--scores", "--keep=card"]) == 0
+    for line, code in [
+        ("4711 stolen", 3),
+        ("stolen: 4711", 3),
+        ("4711.00 stolen", 3),
+        ("4711-stolen", 3),
+        ("stolen,4711", 3),
+        ("Frozen 4711-03-30", 0),
+        ("4712 stolen", 0),
+        ("Frozen in Q1", 0),
+        ("Frozen on 30/03/2026", 0),
+    ]:
+        frozen.write_text(f"4710\n{line}\n{column}\n4712\n")
+        assert cli.main(["outliers", out, f"--exclude={column}=@{frozen}"]) == code, line
+
+
+def test_nor_is_a_uuid(tmp_path):
+    cards = pa.array([bytes([0xA0 + row] * 16) for row in range(9)], pa.uuid())
+    pq.write_table(
+        pa.table({"vector": list(np.eye(9, dtype=np.float32)), "card": cards}), tmp_path / "a.parquet"
+    )
+    out, frozen = str(tmp_path / "out"), tmp_path / "frozen.csv"
+    assert cli.main(["knn", str(tmp_path / "a.parquet"), out, "--k=2", "--scores", "--keep=card"]) == 0
+    for line, code in (f"{cards[0].as_py()} stolen", 3), ("Frozen in Q1", 0):
+        frozen.write_text(f"{line}\ncard\n{cards[1].as_py()}\n")
+        assert cli.main(["outliers", out, f"--exclude=card=@{frozen}"]) == code, line
 
 
 def with_kept(count: int, **kept) -> kestrel.Neighbors:

@@ -2,6 +2,9 @@
 
 import csv
 import io
+import re
+from decimal import Decimal
+from pathlib import Path
 
 import kestrel
 import numpy as np
@@ -94,6 +97,36 @@ def test_a_file_whose_cards_are_in_doubt_is_refused(left_out, column, text):
     assert left_out(*of_column(column, text)) is None
 
 
+@pytest.mark.parametrize("text", ["code,why\nC1 (old),x\n", "why;code\nx;C1 C2\n", "C1 stolen\ncode\nC2\n"])
+def test_a_card_with_a_remark_is_refused_wherever_it_stands_unless_it_is_quoted(left_out, text):
+    assert left_out("--exclude=code=@frozen", text) is None
+    assert 1 not in left_out("--exclude=code=@frozen", re.sub(r"C1[^,\n]*", r'"\g<0>"', text))
+
+
+@pytest.mark.parametrize("bound", ["1,000", "1e3", "1.000,50", "1 000", "$100", "100."])
+def test_text_is_not_ordered_against_a_number_of_any_spelling(left_out, bound):
+    assert left_out(f"--where=long > {bound}") is None
+    assert left_out("--where=long > 2026-03-01") == set()
+
+
+@pytest.mark.parametrize("form", [open, str, Path, lambda path: path.read_text().splitlines(True)])
+def test_python_takes_no_file_for_its_values(result, tmp_path, form):
+    (path := tmp_path / "frozen").write_text(f"{LONG}\n{LONG + 1}")
+    given = form(path)
+    with pytest.raises(kestrel.errors.InputError, match="a file"):
+        kestrel.outliers(result, exclude={"long": given})
+    getattr(given, "close", bool)()
+
+
+@pytest.mark.parametrize("separator", ["\n", "\r\n", ",", ", ", " "])
+def test_python_takes_no_text_of_several_values_for_one(result, separator):
+    text = f"{LONG}{separator}{LONG + 1}{separator}"
+    with pytest.raises(kestrel.errors.InputError, match="no point has"):
+        kestrel.outliers(result, exclude={"long": text})
+    for given, count in ([text], ROWS), (str(LONG), ROWS - 1):
+        assert len(kestrel.outliers(result, exclude={"long": given})) == count
+
+
 @pytest.mark.parametrize(
     "option",
     [
@@ -153,3 +186,30 @@ def test_no_formula_follows_a_semicolon(tmp_path, monkeypatch):
     assert set(pd.read_csv("all.csv")["shop"]) == set(shops.values())
     assert cli.main(["outliers", "./out", "--exclude=shop=@all.csv", "--output=rest.csv"]) == 0
     assert pd.read_csv("rest.csv").empty
+
+
+@pytest.mark.parametrize("values", [["3e48", "1e12"], [1e16, 2.5e20]], ids=["codes", "floats"])
+def test_a_list_of_values_that_only_look_rounded_is_taken_back(tmp_path, monkeypatch, values):
+    monkeypatch.chdir(tmp_path)
+    pq.write_table(pa.table({"vector": list(np.eye(2, dtype="f4")), "till": values}), "in.parquet")
+    assert cli.main(["knn", "in.parquet", "out", "--scores", "--keep=till"]) == 0
+    assert cli.main(["outliers", "./out", "--output=all.csv"]) == 0
+    assert cli.main(["outliers", "./out", "--exclude=till=@all.csv", "--output=rest.csv"]) == 0
+    assert pd.read_csv("rest.csv").empty
+    (tmp_path / "rounded.csv").write_text("till\n4.11111E+15\n")
+    assert cli.main(["outliers", "./out", "--exclude=till=@rounded.csv"]) == 3
+
+
+@pytest.mark.parametrize("card", ["1.0", "1.00", "1.0000"])
+def test_a_card_that_was_listed_as_a_decimal_is_left_out_among_integers(left_out, card):
+    assert left_out("--exclude=card=@frozen", f"{card}\n") == {1}
+
+
+@pytest.mark.parametrize("card", ["1.000", "1.50"])
+def test_but_not_one_that_may_have_a_mark_for_thousands_or_is_no_integer(left_out, card):
+    assert left_out("--exclude=card=@frozen", f"{card}\n") is None
+
+
+def test_the_fractions_of_an_earlier_result_are_no_integers_cards(result):
+    listed = kestrel.outliers(result, exclude={"card": [Decimal("1.00"), Decimal("2.50")]})
+    assert set(range(ROWS)) - set(listed["card"].to_pylist()) == {1}

@@ -389,6 +389,15 @@ def test_sparks_times_are_kept_as_they_are_or_refused(tmp_path, nest, year):
             kestrel.knn(path, keep="valid")
 
 
+@pytest.mark.parametrize("kind", [polars.Categorical, polars.Enum(["food", "fuel"])], ids=["open", "fixed"])
+def test_categories_of_polars_are_kept_from_a_frame_and_from_its_file(tmp_path, kind):
+    shops = ["food", "fuel"] * 10
+    frame = polars.DataFrame({"x": np.arange(20.0), "shop": shops}).cast({"shop": kind})
+    frame.write_ipc(path := tmp_path / "feed.arrow")
+    for points in (frame, path):
+        assert kestrel.knn(points, 3, keep="shop").kept["shop"].to_pylist() == shops
+
+
 @pytest.mark.parametrize("nesting", ["struct", "list", "map"])
 def test_narrow_dictionaries_of_several_files_are_joined(tmp_path, nesting):
     (given := tmp_path / "in").mkdir()

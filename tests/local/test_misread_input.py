@@ -99,6 +99,16 @@ def test_parquet_files_that_were_joined(write):
     assert_refused_here_and_on_ray("b.parquet", "joined end to end")
 
 
+def test_text_that_looks_like_a_seam_joins_no_parquet_files():
+    table = pa.table({"note": ["PAR1PAR1"] * 20, "vector": list(POINTS)})
+    pq.write_table(table, "a.parquet", row_group_size=1, compression="none", write_page_index=True)
+    assert (
+        cli.main(["knn", "a.parquet", "out", "--keep=note"]) == cli.main(["verify", "a.parquet", "out"]) == 0
+    )
+    Path("b.parquet").write_bytes(Path("a.parquet").read_bytes() * 2)
+    assert_refused_here_and_on_ray("b.parquet", "joined end to end")
+
+
 def test_tensors_that_are_stored_in_another_order():
     tensors = pa.FixedShapeTensorArray.from_numpy_ndarray(POINTS.reshape(20, 2, 3).transpose(0, 2, 1))
     pq.write_table(table := pa.table({"vector": tensors}), "a.parquet")
@@ -169,6 +179,7 @@ def test_quotes_inside_a_cell_a_mask_and_bins_are_kept():
         'x,shop,y\r1,"Big Al,\r5,Pizza 12" ,6\r',
         'shop,x,y\n"Big Al\nAldi,3,4\nPizza 12",5,6\n',
         'x,y,shop\n1,2,"\n3,4,"\n',
+        'shop,x,y\n"Big Al,1,True\nAldi,3,FALSE\nPizza 12",5,true\n',
     ],
 )
 def test_two_stray_quotes_hide_no_rows(text):
@@ -301,6 +312,15 @@ def test_a_last_row_is_passed_over_only_if_it_has_no_value_at_all():
             kestrel.knn(written(f"x,y,shop\n1,2,a\n3,4,b\n{last}\n"), keep="shop")
 
 
+def test_a_last_row_without_values_renumbers_no_later_file():
+    first, second = written("x,y\n1,2\n3,4\n,\n"), written("x,y\n5,6\n", "b.csv")
+    with pytest.raises(InputError, match=r"a\.csv: line 4 has no values"):
+        kestrel.knn([first, second])
+    assert kestrel.knn([second, first]).ids.tolist() == [0, 1, 2]
+    first, second = written("id,x\n1,2\n3,4\n,\n"), written("id,x\n5,6\n", "b.csv")
+    assert kestrel.knn([first, second]).ids.tolist() == [1, 3, 5]
+
+
 @pytest.mark.parametrize("cell", [r'"Pizza 12\""', r'"TV 55\", black"', '""  ', '"Via Roma, 12\n00184 Roma"'])
 @pytest.mark.parametrize("every", [7, 100])
 def test_no_row_is_lost_below_a_cell_with_odd_quotes(tmp_path, cell, every):
@@ -363,6 +383,20 @@ def test_a_vector_may_be_spaced_unevenly_if_others_show_its_length():
 def test_names_to_keep_come_in_any_collection(keep):
     found = kestrel.knn(TABLE.append_column("shop", [list(range(20))]), keep=keep)
     assert found.to_arrow().column_names[3:] == list(keep)
+
+
+@pytest.mark.parametrize("form", ['{"files": [%s]}', "[%s]", '{"0": %s}'])
+def test_a_manifest_of_the_feeds_files_is_not_taken_for_rows(form):
+    Path("feed").mkdir()
+    pq.write_table(TABLE, "feed/a.parquet")
+    entry = '{"name": "s3://lake/day/a.parquet", "rows": 20, "total_amount": 5000.25}'
+    written(form % entry, "feed/manifest.json")
+    assert len(kestrel.knn("feed").ids) == 20
+    tables = '{"id": 21, "vector": [1], "from": "a.parquet"}', '{"after": "a.parquet", "data": [[0.5, 0.25]]}'
+    for rows in entry.replace("a.parquet", "data.parquet"), *tables:
+        written(form % rows, "feed/manifest.json")
+        with pytest.raises(InputError, match="may hold rows"):
+            kestrel.knn("feed")
 
 
 def test_a_report_on_classes_is_not_taken_for_rows():

@@ -130,6 +130,10 @@ def test_a_list_of_cards_is_read_however_it_was_saved(tmp_path, text):
         (b"note,card_id\na,b,1\n", "does not fit its header"),
         (b'card_id\n"1\n2\n', "not valid CSV"),
         (b"4.11111E+15\n", "rounded"),
+        (b"4E+15\n", "rounded"),
+        (b"4.11111111111101e+15\n", "rounded"),
+        (b'card_id,why\n4000,"Big Al\n4001,x\n4002,Pizza 12"\n', "line 2 opens a quote"),
+        (b'why;card_id\n";4000\n";4001\n', "line 2 opens a quote"),
         ("1\n2\n".encode("utf-16-le"), "UTF-8"),
     ],
 )

@@ -189,6 +189,49 @@ def test_points_beyond_the_largest_float_share_the_first_rank():
     assert scores[0] == scores[1] == pytest.approx(0.75 * 500, rel=1e-3) and scores[0] > scores[2:].max()
 
 
+def test_points_beside_the_largest_floats_are_ranked_by_their_distance():
+    points = np.random.default_rng(0).standard_normal((500, 8), np.float32) / 100
+    points[0, 0], points[1, 1] = 2e38, 3e38
+    found = kestrel.knn(points, scores=True)
+    assert found.scores[1] > found.scores[0]
+
+
+@pytest.mark.parametrize("spread", [1, 1e-30], ids=["far", "local"])
+def test_measures_beyond_the_largest_float_are_ranked_like_any_others(tmp_path, spread):
+    points = np.float32(spread * cloud(2000, 8))
+    points[:8] = np.diag(np.linspace(1.2e38, 3.3e38, 8))
+    np.save(path := tmp_path / "points.npy", points)
+    out = str(tmp_path / "out")
+    assert cli.main(["knn", str(path), out, "--scores", "--regions=3"]) == 0
+    assert cli.main(["verify", str(path), out]) == 0
+    found = kestrel.outliers(out, 8)
+    assert found["id"].to_pylist() == list(range(7, -1, -1))
+    np.testing.assert_allclose(found["score"], 0.75 * 2000 / np.arange(1, 9), rtol=1e-6)
+    late = kestrel.score(out, np.float32([[-1.6e38] + [0] * 7, [-3.4e38] + [0] * 7]), points=path)
+    np.testing.assert_allclose(late["score"], [0.75 * 2000 / 7, 0.75 * 2000], rtol=1e-6)
+
+
+@pytest.mark.parametrize("regions", [1, 9])
+@pytest.mark.parametrize("jitter", [0, 1e-8])
+@pytest.mark.parametrize("stray", [0.0005, -0.0005, -0.05], ids=["inside", "outside", "barely near"])
+def test_a_stray_point_with_the_lowest_id_neither_resizes_nor_splits_a_group(stray, jitter, regions):
+    points = np.random.default_rng(0).standard_normal((5000, 8), np.float32)
+    points[:201] = jitter * cloud(201, 8)
+    points[:201, 0] += [stray] + [0] * 100 + [0.002] * 100
+    (group,) = kestrel.knn(points, scores=True, regions=regions).report["duplicate_groups"]
+    assert group["points"] == 201 and abs(group["k_distance"] - max(0.002, abs(stray))) < 1e-6
+
+
+@pytest.mark.parametrize("offset", [2.0**43 / 3, 1e300])
+def test_the_anchors_of_float64_keep_every_bit(offset):
+    points = np.float64(cloud(5000, 8)) + offset * np.eye(8)[0]
+    points[:200] = points[0]
+    points[100:200, :2] += 0.0015
+    (group,) = kestrel.knn(points, scores=True).report["duplicate_groups"]
+    width = np.linalg.norm(points[100] - points[0])
+    assert (group["points"], group["k_distance"]) == (200, pytest.approx(width))
+
+
 @pytest.mark.parametrize("places", [[0, -0.001, 0.001], [-0.001, 0, 0.001]])
 def test_a_groups_width_does_not_depend_on_its_ids(places):
     points = np.float32(cloud(5000, 8))

@@ -52,9 +52,9 @@ def test_an_unrounded_result_passes(verify, shape, metric, has_report):
 
 
 @pytest.mark.parametrize("shape", ["offset", "tiny", "huge"])
-def test_its_scores_pass_and_are_not_called_checked_if_the_lists_cannot_give_them(verify, shape):
+def test_its_scores_are_checked_even_if_the_lists_cannot_give_them(verify, shape):
     code, said = verify(SHAPES[shape], kestrel.knn(SHAPES[shape], 5, scores=True))
-    assert (code, "every score follows" in said) == (0, shape == "offset"), said
+    assert (code, "every score follows" in said) == (0, True), said
 
 
 def test_tables_and_queries_pass(verify, tmp_path):

@@ -139,6 +139,43 @@ fn reached(
         .collect()
 }
 
+/// The point lies on the very edge of every strip, by each of its three numbers in turn. So no strip may leave out a
+/// region that the same walk names without it, and that walk must name each region that has a point in the ball.
+fn check_strips(data: &Data, regions: u32) -> Result<(), TestCaseError> {
+    let mut points = generate(data);
+    let plan = plan_of(&points, 3, regions).plan;
+    straddle(&plan, &mut points);
+    let homes = regions_of(&plan, &points);
+    for (row, &home) in homes.iter().enumerate().rev().step_by(3).take(30) {
+        let (vector, any) = (points.vector(row), f64::MAX);
+        let distance = |other| squared_distance(vector, points.vector(other)).sqrt();
+        let radius = distance(row / 2);
+        let needed = reached(&plan, vector, home, radius..radius, |_| [0.0, any, 0.0]);
+        for (other, region) in homes.iter().enumerate().filter(|(_, region)| **region != home) {
+            prop_assert!(distance(other) > radius || needed.contains(region), "row {row} misses {other}");
+        }
+        let edges: [&dyn Fn(f64) -> [f64; 3]; 3] =
+            [&|_| [radius.next_down(), -any, any], &|depth| [any, depth, any], &|depth| {
+                [any, -any, radius - depth]
+            }];
+        for edge in edges {
+            prop_assert_eq!(&reached(&plan, vector, home, radius..radius, edge), &needed, "row {}", row);
+        }
+    }
+    Ok(())
+}
+
+/// A walk that knows its own radius leans on other faces. Here they rule out a region that a plain walk names.
+#[test]
+fn strips_are_not_blamed_for_a_tighter_bound() {
+    for (count, offset, seed, regions) in
+        [(124, 1e5, 11_022_792_036_657_776_770, 32), (99, 0.0, 8_347_407_436_743_597_797, 29)]
+    {
+        let data = Data { shape: Shape::Cloud, dim: 100, count, offset, scale: 1e-44, seed };
+        check_strips(&data, regions).unwrap();
+    }
+}
+
 proptest! {
     #![proptest_config(ProptestConfig { max_shrink_iters: 0, failure_persistence: None, ..ProptestConfig::default() })]
 
@@ -161,23 +198,9 @@ proptest! {
         check_remote_queries(&plan, &points)?;
     }
 
-    /// The point lies on the very edge of every strip, by each of its three numbers in turn.
     #[test]
     fn a_strip_keeps_the_points_on_its_edge(data in any_data(), regions in 2..40u32) {
-        let mut points = generate(&data);
-        let plan = plan_of(&points, 3, regions).plan;
-        straddle(&plan, &mut points);
-        for (row, home) in regions_of(&plan, &points).into_iter().enumerate().rev().step_by(3).take(30) {
-            let (vector, any) = (points.vector(row), f64::MAX);
-            let radius = squared_distance(vector, points.vector(row / 2)).sqrt();
-            let needed = reached(&plan, vector, home, 0.0..radius, |_| [0.0, any, 0.0]);
-            let edges: [&dyn Fn(f64) -> [f64; 3]; 3] =
-                [&|_| [radius.next_down(), -any, any], &|depth| [any, depth, any], &|depth| [any, -any, radius - depth]];
-            for edge in edges {
-                let found = reached(&plan, vector, home, radius..radius, edge);
-                prop_assert!(needed.iter().all(|region| found.contains(region)), "row {row}: {found:?} of {needed:?}");
-            }
-        }
+        check_strips(&data, regions)?;
     }
 
     #[test]

@@ -403,6 +403,25 @@ fn a_small_cluster_keeps_room_for_a_whole_host_or_says_that_it_cannot() {
 }
 
 #[test]
+fn a_job_sends_sketches_sooner_than_fall_to_one_region() {
+    let directions = Vec::from_iter((0..6).map(|seed| cloud(DIM, &mut Dice::new(seed))));
+    let points = points(200_000, |row, dice| {
+        let mut point = in_cluster(row % 200, DIM, 0.01, dice);
+        for direction in &directions {
+            let step = 0.1 * dice.normal();
+            point.iter_mut().zip(direction).for_each(|(value, along)| *value += step * along);
+        }
+        // A code stands for the 7% of values that are missing.
+        point.iter_mut().filter(|_| dice.signed() < -0.86).for_each(|value| *value = -999.0);
+        point
+    });
+    let summary = plan_job(&job(&points, 12), &points).summary;
+    let (regions, replication) = (summary.chosen.layout.regions, summary.chosen.replication);
+    assert!(regions > 1 && summary.warning.is_none(), "{:?}", summary.alternatives);
+    assert!(replication * (1.0 + 1.0 / f64::from(regions)) < 2.0, "{:?}", summary.chosen);
+}
+
+#[test]
 fn a_cluster_with_racks_keeps_room_for_the_largest_or_says_that_it_cannot() {
     let points = points(200_000, |_, dice| cloud(9, dice));
     let summary = |rack_workers_max, limit, deadline_seconds| {

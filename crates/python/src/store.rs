@@ -213,6 +213,11 @@ impl StoreClient {
         self.0.suspects(&to_peer(peer))
     }
 
+    /// How long ago `peer` last failed to answer. Infinite if it never has, or has answered since.
+    fn seconds_since_failure(&self, peer: Address) -> f64 {
+        self.0.since_failure(&to_peer(peer)).map_or(f64::INFINITY, |time| time.as_secs_f64())
+    }
+
     fn put(&self, py: Python<'_>, peer: Address, name: &str, data: Contents<'_>) -> PyResult<StoredFile> {
         let data = match data {
             Contents::Blob(blob) => blob.0.clone(),

@@ -5,7 +5,7 @@
 use kestrel_search::{Float64Index, Lists};
 use kestrel_tables::Input;
 use kestrel_task::messages::{PossibleAnchors, SETTLED, Settled};
-use kestrel_task::{Files, JobSpec, Kind, Result, TaskOutput};
+use kestrel_task::{Anchor, Files, JobSpec, Kind, Result, TaskOutput};
 use rayon::prelude::*;
 use rustc_hash::FxHashMap;
 
@@ -119,9 +119,7 @@ fn store_anchors(files: &dyn Files, points: &Input, ids: &[u64], mut anchors: Po
     let places = FxHashMap::from_iter(anchors.iter().map(|anchor| anchor.0).zip(0usize..));
     for (row, &place) in (0..).zip(ids).filter_map(|(row, id)| Some((row, places.get(id)?))) {
         let point = points.read_float64(row..row + 1)?;
-        let values = (*point.coords).as_ref().iter();
-        let left_over = values.clone().map(|&value| (value - f64::from(value as f32)) as f32);
-        anchors[place].1 = values.map(|&value| value as f32).chain(left_over).collect();
+        anchors[place].1 = Anchor::halves_of((*point.coords).as_ref());
     }
     SETTLED.write(files, [(0, Settled { bits: Vec::new(), anchors })])
 }

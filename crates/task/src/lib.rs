@@ -23,6 +23,6 @@ pub use files::{BATCH_BYTES_MAX, Cached, Files, RowSink, RowsFile, Section, SetA
 pub use graph::{Class, Dependencies, FileId, Graph, Input, Kind, Stage, StageSpec, TaskId, Width};
 pub use metric::Metric;
 pub use presample::{PRESAMPLE_STRIDE, lead_with_presample, presample_of, presample_rows};
-pub use scoring::{Anchor, DuplicateGroup, DuplicatePart, Scoring};
+pub use scoring::{Anchor, DenseMember, DuplicateGroup, DuplicatePart, Scoring};
 pub use spec::{Exchange, Forecast, JobSpec, Layout, Pace, PlanSummary, QuerySet, Revision, TaskOutput};
 pub use spool::Spool;

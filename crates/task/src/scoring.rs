@@ -21,7 +21,7 @@ pub enum Scoring {
 
 impl Scoring {
     /// Rises whenever a score's definition changes, so that `verify` knows which a stored result has. Reports of the first lack it.
-    pub const DEFINITION: u32 = 2;
+    pub const DEFINITION: u32 = 3;
 }
 
 /// A connected set of points that lie far closer together than is usual in their dataset.
@@ -31,7 +31,7 @@ pub struct DuplicateGroup {
     pub id: u64,
     /// How many points are in it.
     pub points: u64,
-    /// The largest k-distance of any of them, or distance from its first [`Anchor`] to another. It is zero if they are all equal.
+    /// The largest k-distance of any of them, or distance between two of its [`Anchor`]s. It is zero if they are all equal.
     pub k_distance: f32,
 }
 
@@ -47,23 +47,49 @@ pub struct DuplicatePart {
     /// The ids by which other tasks know parts of the same group. A part that others may name lists its own id.
     /// So a part without any is a whole group.
     pub joins: Vec<u64>,
-    /// Where the part's lowest id lies, if that is known.
+    /// Those that decide which point is the anchor of its set, by ascending id.
+    pub dense_members: Vec<DenseMember>,
+}
+
+/// A near-duplicate whose rounded k-distance is less than those of all lower ids in its part, or in its set.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct DenseMember {
+    /// Its id.
+    pub id: u64,
+    /// Its k-distance, with every bit.
+    pub k_distance: f32,
+    /// Where it lies, unless it is known not to be the anchor.
     pub anchor: Option<Box<Anchor>>,
 }
 
 /// The place of a set of near-duplicates. Sets whose anchors are within reach of each other are one group, though no list links them.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Anchor {
-    /// The vector of its lowest id. A float64 one is followed by what rounding it left over.
+    /// The vector of one of its points. A float64 one is given by [`Self::halves_of`].
     pub vector: Vec<f32>,
     /// The largest k-distance of a near-duplicate, which is the same in the whole job.
     pub reach: f32,
 }
 
+impl Anchor {
+    /// The low and the high half of the bits of each value, as they travel in place of float32.
+    pub fn halves_of(values: &[f64]) -> Vec<f32> {
+        bytemuck::cast_slice(values).to_vec()
+    }
+
+    /// The exact coordinates of a point with so many dimensions.
+    pub fn coordinates(&self, dim: usize) -> Vec<f64> {
+        if self.vector.len() == dim {
+            return self.vector.iter().map(|&value| value.into()).collect();
+        }
+        self.vector.chunks_exact(2).map(|halves| bytemuck::cast([halves[0], halves[1]])).collect()
+    }
+}
+
 impl DuplicatePart {
     /// A part that is not yet known to join any other.
     pub fn new(id: u64, points: u64) -> Self {
-        Self { id, points, k_distance: 0.0, joins: Vec::new(), anchor: None }
+        Self { id, points, k_distance: 0.0, joins: Vec::new(), dense_members: Vec::new() }
     }
 
     /// Those of a segment's parts that the report may need: all that continue elsewhere, however small, and the

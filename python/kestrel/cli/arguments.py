@@ -155,8 +155,8 @@ def add_ranking_options(parser: argparse.ArgumentParser) -> None:
     )
 
 
-def ranking(arguments: argparse.Namespace) -> dict:
-    """The keywords of `outliers` that `add_ranking_options` describes."""
+def ranking(arguments: argparse.Namespace, report: dict) -> dict:
+    """The keywords of `outliers` that `add_ranking_options` describes, for the result with this `report`."""
     from kestrel.io.value_list import values_of
 
     exclude = {}
@@ -164,7 +164,7 @@ def ranking(arguments: argparse.Namespace) -> dict:
         name, equals, value = text.partition("=")
         if not equals:
             raise InputError(f"--exclude is {text!r}; give a column and a file, such as card_id=@frozen.csv")
-        if not (values := values_of(value, name)):
+        if not (values := values_of(value, name, (report.get("kept") or {}).get(name, ""))):
             print(f"note: {value[1:]} has no values, so it excludes nothing", file=sys.stderr)
         exclude.setdefault(name, []).extend(values)
     earlier = None if arguments.new_since is None else open_result(arguments, arguments.new_since)

@@ -141,7 +141,10 @@ def _refuse_other_layout(arguments: argparse.Namespace, config) -> None:
     from kestrel.cluster.host.layout import parse_settings
 
     settings = _layout(arguments, cores=1)[1]
-    names = [*parse_settings(arguments.set), *filter(settings.get, ("etcd_endpoints", "ray_address"))]
+    names = [
+        *parse_settings(arguments.set),
+        *filter(settings.get, ("etcd_endpoints", "ray_address", "confine")),
+    ]
     given = [(config.settings, name, settings[name]) for name in names]
     for name in filter(vars(arguments).get, ("cores", "memory")):
         given += [(node, name, getattr(arguments, name)) for node in config.nodes.values()]

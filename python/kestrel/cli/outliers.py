@@ -72,7 +72,7 @@ def register(commands) -> None:
 
 def _run(arguments) -> None:
     result = shared.open_result(arguments)
-    found = result.outliers(arguments.top, **shared.ranking(arguments))
+    found = result.outliers(arguments.top, **shared.ranking(arguments, result.report))
     if not arguments.quiet:
         _print_groups(result.report["duplicate_groups"])
     if arguments.batch and not len(found):

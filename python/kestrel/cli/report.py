@@ -27,7 +27,7 @@ def _run(arguments) -> None:
 
     result, name = shared.open_result(arguments), Path(arguments.source).absolute().name
     with result.reading():
-        page = render(result, name, shared.ranking(arguments)).encode(errors="replace")
+        page = render(result, name, shared.ranking(arguments, result.report)).encode(errors="replace")
     if arguments.output == "-":
         sys.stdout.buffer.write(page)
         return

@@ -112,14 +112,18 @@ def _verify(arguments) -> None:
 
 def _verify_folder(arguments, effort, show, note):
     from kestrel.io.lake import copies
-    from kestrel.verify.folders import check_folder, kept_names
+    from kestrel.verify.folders import batch_count, check_folder, kept_names
     from kestrel.verify.rejected_rows import allowing_for_rejects
 
     (*paths, result), columns = arguments.what, (arguments.id_column, arguments.vector_column)
     with (
         copies.of_result(result) as out,
         copies.of_inputs(
-            paths, columns, [] if arguments.queries else kept_names(out), kept_names(out)
+            paths,
+            columns,
+            [] if arguments.queries else kept_names(out),
+            kept_names(out),
+            batch_count=batch_count(out),
         ) as inputs,
         copies.of_inputs(arguments.queries or [], columns, kept_names(out)) as queries,
     ):
@@ -177,6 +181,12 @@ def _print_verdict(verdict, quick: bool) -> None:
     lines = [*_checks_of_all_rows(verdict, quick), f"{verdict.rows_compared:,} rows equal brute force{top}"]
     if verdict.is_rounded:
         lines.append("the lists are those of the input rounded to float32, and not of its own values")
+    if verdict.has_groups:
+        lines.append("the report's groups of near-duplicates follow from the lists and the input")
+    if verdict.groups_unchecked:
+        lines.append(
+            "not checked: the report's groups of near-duplicates; a full check with --here covers them"
+        )
     if verdict.kept:
         lines.append(f"every row has the input's {', '.join(verdict.kept)}")
     if verdict.kept_unchecked:

@@ -61,7 +61,7 @@ class Host:
     worker_ports: tuple[int, int] = (0, 0)
     #: The rack or zone whose hosts may all be lost together. Either every host names one, or none does.
     rack: str = ""
-    #: The copyset of a host that was added later. Naming it keeps every other host in its own.
+    #: `add-host` names a copyset where the file's order would give another, or would move other hosts.
     copyset: str = ""
 
     def __post_init__(self) -> None:

@@ -13,7 +13,7 @@ from typing import NamedTuple
 from kestrel import _native
 from kestrel.cluster import membership
 from kestrel.cluster.catalog import catalog, keys
-from kestrel.cluster.catalog.copies import CopyList
+from kestrel.cluster.catalog.copies import ListedFile
 from kestrel.cluster.catalog.manifest import DurableFile
 from kestrel.cluster.etcd import Etcd
 from kestrel.cluster.failures import is_loss
@@ -124,7 +124,7 @@ class CopyCheck:
 
     def make_safe(
         self,
-        listed: CopyList,
+        listed: ListedFile,
         rule: Redundancy,
         staying: Mapping[str, Member],
         leaving: Sequence[Member] = (),
@@ -150,7 +150,7 @@ class CopyCheck:
                     self._refusing.discard(targets[0].name)  # The fault was the sources'.
         return good
 
-    def _add_copy(self, listed: CopyList, sources: Iterable[Member], target: Member) -> bool:
+    def _add_copy(self, listed: ListedFile, sources: Iterable[Member], target: Member) -> bool:
         """Has `target` fetch the file, and lists it. False if it does not take it."""
         if not self.may_take(target) or not listed.prepare(target):
             return False

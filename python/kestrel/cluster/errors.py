@@ -1,6 +1,13 @@
 """What can go wrong between a process and its cluster."""
 
-from kestrel.errors import InputError, KestrelError, NotCommittedError, NotFoundError, UnavailableError
+from kestrel.errors import (
+    InputError,
+    JobFailedError,
+    KestrelError,
+    NotCommittedError,
+    NotFoundError,
+    UnavailableError,
+)
 
 
 class ConfigError(InputError):
@@ -16,6 +23,10 @@ class NoSuchJob(NotFoundError, NotCommittedError):
     def of(cls, job: str) -> "NoSuchJob":
         """`job` is the id that was asked for."""
         return cls(f"there is no job {job}; `kestrel jobs` lists them")
+
+
+class Outage(JobFailedError):
+    """A job fails for want of hosts or of room. Nothing speaks against its files, so they are kept for its next run."""
 
 
 class Unknown(UnavailableError):

@@ -7,12 +7,14 @@ import os
 import random
 import signal
 import threading
+import time
 from collections.abc import Iterator
 
 from kestrel import _native
 from kestrel.cluster import monitoring, topology, web
 from kestrel.cluster.catalog import keys, migration
 from kestrel.cluster.catalog.format import CURRENT, Format
+from kestrel.cluster.catalog.generations import Generation
 from kestrel.cluster.config import CATALOG_ID_FILE, Config
 from kestrel.cluster.context import Context
 from kestrel.cluster.errors import ConfigError, Rejected
@@ -63,8 +65,6 @@ class NodeProcess:
         self._spare_cores = max(0, _native.usable_cores() - given)
         #: That of its latest stay among the members.
         self._context: Context | None = None
-        #: Whether it is trying to join, and has not yet failed to.
-        self._is_first_try = False
         self._probe = DiskProbe(config, self._node)
         self._enrolment = Enrolment(config, self._node)
         #: The fault of its disk that the node has made known, and the lease of that notice.
@@ -77,15 +77,15 @@ class NodeProcess:
             raise ConflictError(f"{node.name} is already running here")
         if os.getpgrp() != os.getpid():
             os.setpgid(0, 0)
-        registry.record(node.name, os.getpid(), control_hosts=[host.name for host in config.control_hosts])
         log_to_stderr()
         allow_many_connections()
         self._stop = stop_on_signals(self._hand_over, config.settings.notice_seconds)
+        # Only now, since the supervisor takes these notes to mean that it may pass on a SIGTERM.
+        registry.record(node.name, os.getpid(), control_hosts=[host.name for host in config.control_hosts])
         self._all_cores = os.sched_getaffinity(0)
         self._ensure_supervisor()
         if not markers.settle(registry, node.dir, [node.name], self._stop):
             return self._release_supervisor()
-        self._is_first_try = True
         confine(config, node.name)
         fence = Fence.of_host(config, node.host, [node.name])
         self._fence, self._etcd = fence, connect(config, patience=3, fence=fence)
@@ -114,7 +114,6 @@ class NodeProcess:
                         self._stay()
                         pauses = join_pauses(len(config.nodes))
                 except (UnavailableError, Rejected, OSError) as error:
-                    self._is_first_try = False
                     log.warning("cannot join yet: %s", error)
                     self._stop.wait(next(pauses))
         finally:
@@ -124,8 +123,10 @@ class NodeProcess:
             self._release_supervisor()
 
     def _hand_over(self) -> None:
-        """A node that is between two stays, or about to begin its first, hands over as soon as it has joined."""
-        while not (self._stop.is_set() or self._probe.fault()) and (self._context or self._is_first_try):
+        """A node that is no member hands over as soon as it has joined. One that never had a file need not."""
+        while not (self._stop.is_set() or self._probe.fault()):
+            if not (self._context or any(self._node.dir.glob("files/*"))):
+                return
             if self._context and not self._context.stop.is_set() and notice.hand_over(self._context):
                 return
             self._stop.wait(0.1)
@@ -269,6 +270,8 @@ class NodeProcess:
         """
         path, read = self._node.dir / CATALOG_ID_FILE, [Get("identity")]
         founding = [Put("identity", os.urandom(16).hex()), Format(CURRENT).put(), *read]
+        if self._config.settings.etcd_endpoints:  # Kestrel's own etcd is founded with a generation.
+            founding.append(Generation(int(time.time()), 0).note())
         found = self._etcd.txn([Absent("identity")], founding, read, idempotent=True)
         identity = found.reads[0][0].value
         # Written twice, so that a damaged file is not mistaken for another catalog's.

@@ -7,6 +7,8 @@ import secrets
 import stat
 from pathlib import Path
 
+from kestrel.errors import InputError
+
 #: The file is another user's or a mount point, its folder is absent or takes no new files, or a call is not offered.
 _CANNOT_REPLACE = (
     errno.EACCES,
@@ -95,6 +97,8 @@ def write_for_user(path: str | Path, data: bytes) -> None:
     """
     if _try_replacing(Path(path), data):
         return
+    if not Path(path).parent.exists():
+        raise InputError(f"cannot write {path}; name a file in a local folder that exists")
     with open(path, "wb", buffering=0) as file:
         try:
             rest = memoryview(data)

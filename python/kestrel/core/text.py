@@ -85,3 +85,11 @@ def short_number(value: float) -> str:
 def printable(text: str) -> str:
     """Kept values come from outside, and must not steer a terminal."""
     return text if text.isprintable() else repr(text)[1:-1]
+
+
+def is_rounded(cell: str) -> bool:
+    """Whether this is how programs shorten a long integer, as in 4.11111E+15. R's 1.5e+07 and Java's 1.0E7 are exact."""
+    if not (found := re.fullmatch(r"-?\d(?:[.,](\d+))?([eE]\+?)(\d{1,3})", cell)):
+        return False
+    decimals, exponent = len(found[1] or ""), int(found[3])
+    return exponent > decimals and (exponent > 10 or (decimals > 0 and found[2] == "E+"))

@@ -54,12 +54,23 @@ class AsNumber(str):
     __slots__ = ()
 
 
+class AsInteger(AsNumber):
+    """The name of one that it holds as integers, which may be cards."""
+
+    __slots__ = ()
+
+
+def is_numeric(kind: str) -> bool:
+    """`kind` is a type as a report words it."""
+    return bool(re.match(r"u?int|float|double|decimal", kind))
+
+
 def typed_as(keep: Iterable[str], types: Mapping[str, str]) -> list[str]:
     """The names to `keep`, marked where `types` has text or numbers."""
 
     def marked(name: str) -> str:
-        if re.match(r"u?int|float|double|decimal", kind := types.get(name, "")):
-            return AsNumber(name)
+        if is_numeric(kind := types.get(name, "")):
+            return AsInteger(name) if re.match(r"u?int|decimal.*, 0\)", kind) else AsNumber(name)
         return AsText(name) if kind == "string" else name
 
     return list(map(marked, keep))

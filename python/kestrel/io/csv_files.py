@@ -14,6 +14,7 @@ import pyarrow as pa
 import pyarrow.compute as pc
 from numpy.typing import NDArray
 
+from kestrel.core.text import is_rounded
 from kestrel.errors import InputError
 from kestrel.io import csv_text
 
@@ -21,6 +22,8 @@ _INTEGER = r"^(0|-?[1-9]\d*)$"
 _NUMBER = r"^[-+]?(\d+[.,]?\d*|[.,]\d+)([eE][-+]?\d+)?$"
 #: A number that is surely an amount: it has no zero in front, and no more whole digits than float64 holds.
 _AMOUNT = r"^-?(0|[1-9]\d{0,14})(\.\d+)?([eE][-+]\d{1,3})?$"
+#: How pandas writes a card once its column has a blank. Below 2^53 it has lost no digit.
+_CARD_AS_FLOAT = r"^[1-8]\d{15}\.0$"
 #: Its mark may be a decimal one, or may separate thousands.
 _AMBIGUOUS = r"^[-+]?[1-9]\d{0,2}[.,]\d{3}$"
 #: What programs write for a boolean. As a feature it is 1 or 0.
@@ -50,7 +53,7 @@ class CsvFile:
         """Whether no row has a value."""
         return not (self._is_row.any() or self._hidden)
 
-    def choose(self, vectors: Sequence[str], ids: str | None) -> None:
+    def choose(self, vectors: Sequence[str], ids: str | None, is_last: bool) -> None:
         """Settles how the features are written. Raises `InputError` for a row that may or may not be a point."""
         features = set(map(self._cells.schema.get_field_index, vectors))
         for places, (first, last) in self._hidden.items():
@@ -59,10 +62,10 @@ class CsvFile:
         self._proven = self._proven_mark(vectors)
         self._mark = self._proven or self._usual_mark(vectors)
         is_row, count = self._is_row, int(self._is_row.sum())
-        if ids is None and not is_row[:count].all():
+        if ids is None and not is_row[: count if is_last else None].all():
             raise InputError(
                 f"{self._path}: line {self._lines[is_row.argmin()]} has no values, and leaving it out would "
-                "renumber the rows below; remove it and any titles, fill it in, or add a column of ids"
+                "renumber the rows after it; remove it and any titles, fill it in, or add a column of ids"
             )
         if count and _TOTAL.fullmatch(label := self._cells[0][np.flatnonzero(is_row)[-1]].as_py() or ""):
             raise InputError(
@@ -82,6 +85,16 @@ class CsvFile:
                 f"{self._path}{place} a row called {ids[row].as_py()!r}; "
                 "remove it, or if it is a point, give it another id"
             )
+
+    def refuse_rounded(self, name: str) -> None:
+        """Raises `InputError` if a column that should hold integers, such as cards, has lost their last digits."""
+        cells = self._cells[name]
+        for row in np.flatnonzero(pc.match_substring(cells, "e", ignore_case=True).fill_null(False)):
+            if is_rounded(cell := cells[row].as_py()):
+                raise InputError(
+                    f"{self._path}: line {self._lines[row]} has {cell} under {name!r}, "
+                    "which a program has rounded; export it again, with that column as text"
+                )
 
     def batches(self, vectors: Sequence[str], others: pa.Schema) -> Iterator[list[pa.Array]]:
         """The columns of `vectors` as float32 or lists of it, and then the `others` in their types."""
@@ -163,7 +176,7 @@ def lossless_type(numbers: list[pa.Array], holds_ids: bool, holds_amounts: bool)
         return next(
             (kind for kind in (pa.int64(), pa.uint64()) if _cast(cells, kind) is not None), pa.string()
         )
-    if not _all_match(cells, _AMOUNT):
+    if not _all_match(cells, f"{_AMOUNT}|{_CARD_AS_FLOAT}" if holds_amounts else _AMOUNT):
         return pa.string()
     if holds_ids:  # The engine then refuses ids such as 4.1E+15, which a spreadsheet has rounded.
         return pa.float64()

@@ -17,8 +17,10 @@ from kestrel.errors import InputError
 MISSING = r"(?i)^(#?n/?a|null|\\N)$"
 #: In the order in which a header is searched for them. A comma is the likeliest to be part of a name.
 _SEPARATORS = "\t;,|"
-#: A cell that shows its line to be a row: a number, the start of a vector, or the lack of a number.
-_VALUE = re.compile(rf"{MISSING}|[-+]?([.,]?\d[\d.,]*(e[-+]?\d+)?|nan|inf)\]*$|\[[\[\s]*[-+.\d]")
+#: A cell that shows its line to be a row: a number, a boolean, the start of a vector, or the lack of a number.
+_VALUE = re.compile(
+    rf"{MISSING}|(true|false)$|[-+]?([.,]?\d[\d.,]*(e[-+]?\d+)?|nan|inf)\]*$|\[[\[\s]*[-+.\d]"
+)
 #: The names are looked for in so many lines.
 _HEAD_LINES = 100
 _BLOCK_BYTES = 2 << 20

@@ -2,9 +2,10 @@
 
 import io
 import re
-from collections.abc import Callable, Iterable, Mapping
-from typing import TypeVar
+from collections.abc import Callable, Iterable, Mapping, Sequence
+from typing import Any, TypeVar
 
+import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
 import pyarrow.parquet as pq
@@ -71,14 +72,30 @@ def widest(batches: Iterable[Mapping[str, str]]) -> dict[str, str]:
     return types
 
 
-def widened(types: Mapping[str, str], own: Mapping[str, str]) -> dict[str, str]:
-    """A dataset's `types`, or a batch's `own` where they are wider. Only fractions turn integers into decimals."""
+def widened(
+    types: Mapping[str, str], own: Mapping[str, str], batches: Sequence[Mapping[str, str]]
+) -> dict[str, str]:
+    """A dataset's `types`, or a batch's `own` where they are wider, also than those of all its `batches`.
 
-    def stays_whole(name: str) -> bool:
+    Only fractions turn integers into decimals.
+    """
+
+    def may_widen(name: str, kind: str) -> bool:
         known = parse_type(types.get(name, ""))
-        return known is not None and pa.types.is_integer(known) and parse_type(own[name]) in _WITH_FRACTIONS
+        stays_whole = known is not None and pa.types.is_integer(known) and parse_type(kind) in _WITH_FRACTIONS
+        return not stays_whole and all(holds(kind, batch.get(name, kind)) for batch in batches)
 
-    return widest([types, {name: kind for name, kind in own.items() if not stays_whole(name)}])
+    return widest([types, {name: kind for name, kind in own.items() if may_widen(name, kind)}])
+
+
+def finer_times(types: Mapping[str, str], earlier: Mapping[str, str]) -> dict[str, str]:
+    """Those of `types` that are wider times than the `earlier` ones. They end sooner, so a far value may not fit."""
+    times = (name for name, kind in earlier.items() if kind.startswith("timestamp") and name in types)
+    return {
+        name: types[name]
+        for name in times
+        if types[name] != earlier[name] and holds(types[name], earlier[name])
+    }
 
 
 def with_fractions(
@@ -92,17 +109,40 @@ def with_fractions(
         if (
             may_grow
             and field.type != known
-            and (field.type == pa.float64() or pa.types.is_decimal(field.type))
+            and (pa.types.is_floating(field.type) or pa.types.is_decimal(field.type))
         ):
             kinds = [known, *(kind for kind in _WITH_FRACTIONS if holds(str(kind), name))]
             has_fractions = False
             for column in (piece[field.name] for piece in pieces()):
                 while kinds and exact_cast(column, kinds[0]) is None:
                     del kinds[0]
-                has_fractions = has_fractions or not _are_same(pc.trunc(column), column)
+                wide = column.cast(pa.float64()) if pa.types.is_floating(field.type) else column
+                has_fractions = has_fractions or not _are_same(pc.trunc(wide), wide)
             if kinds and has_fractions:
                 grown[field.name] = str(kinds[0])
     return grown
+
+
+def without_fractions(
+    types: Mapping[str, str],
+    batches: Sequence[Mapping[str, str]],
+    pieces: Callable[[], Iterable[pa.Table]],
+) -> dict[str, str]:
+    """`types`, but with integers where some of the `batches` have those, and this batch's values are whole too.
+
+    So a column is decimal only for as long as it has a batch with fractions. Readers cast the others.
+    """
+    narrowed = dict(types)
+    for name in (name for name, kind in types.items() if parse_type(kind) in _WITH_FRACTIONS):
+        own = ({name: batch[name]} for batch in batches if re.fullmatch(r"u?int\d+", batch.get(name, "")))
+        if not (whole := widest(own).get(name)):
+            continue
+        for kind in [whole, "int64"] if holds("int64", whole) else [whole]:
+            columns = (piece[name] for piece in pieces())
+            if all(exact_cast(column, pa.type_for_alias(kind)) is not None for column in columns):
+                narrowed[name] = kind
+                break
+    return narrowed
 
 
 def schema_in(schema: pa.Schema, types: Mapping[str, str]) -> pa.Schema:
@@ -155,6 +195,11 @@ def piece_in(piece: pa.Table, types: Mapping[str, str], owner: str) -> pa.Table:
     for place, field in enumerate(schema_in(piece.schema, types)):
         if (column := piece.column(place)).type == field.type:
             continue
+        if _has_rounded_numbers(column, field.type):
+            raise InputError(
+                f"column {field.name!r} is {field.type} in {owner}, but {column.type} in this batch, with values so "
+                "large that they may have been rounded; write it as integers, with null for a missing value"
+            )
         if (cast := exact_cast(column, field.type)) is None:
             raise InputError(
                 f"column {field.name!r} is {field.type} in {owner}, but {column.type} in this batch, "
@@ -162,6 +207,20 @@ def piece_in(piece: pa.Table, types: Mapping[str, str], owner: str) -> pa.Table:
             )
         piece = piece.set_column(place, field, cast)
     return piece
+
+
+def may_be_rounded(floats: Any) -> bool:
+    """Whether one of these stands for several integers. One blank makes pandas hold a column of cards as floats."""
+    with np.errstate(all="ignore"):
+        return bool((np.abs(np.spacing(floats)) > 1).any())
+
+
+def _has_rounded_numbers(column: pa.ChunkedArray, kind: pa.DataType) -> bool:
+    """Whether a cast to `kind` would pass off floats that `may_be_rounded` as exact numbers."""
+    if _family(column.type) == _family(kind) == "list":
+        return _has_rounded_numbers(pc.list_flatten(column), kind.value_type)
+    is_exact = pa.types.is_integer(kind) or pa.types.is_decimal(kind)
+    return is_exact and pa.types.is_floating(column.type) and may_be_rounded(column.drop_null().to_numpy())
 
 
 def file_in(data: bytes, types: Mapping[str, str], owner: str) -> bytes:

@@ -5,8 +5,9 @@ import csv
 import io
 import os
 import tempfile
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterator, Mapping, Sequence
 from pathlib import Path
+from typing import Any
 
 import numpy as np
 import pyarrow as pa
@@ -168,15 +169,18 @@ def _judged(paths: Sequence[str], reading: Reading, keep: Sequence[str]) -> list
 
 @contextlib.contextmanager
 def as_ingested(
-    paths: Sequence[str | os.PathLike[str]], reading: Reading, keep: Sequence[str], batch_count: int
+    paths: Sequence[str | os.PathLike[str]], reading: Reading, keep: Sequence[str], report: Mapping[str, Any]
 ) -> Iterator[tuple[list[str | os.PathLike[str]], int]]:
     """Yields the local input of a job without the bad rows that no batch can have had, and how many those are.
 
-    Each path is one feed, unless the job had a single batch. A feed that has bad rows becomes a temporary folder.
+    A feed that has bad rows becomes a temporary folder. Each path is one feed, unless the job's `report` has a single
+    batch, or has fewer batches than there are paths and no repeats between them, so that any repeat was a bad row.
     """
+    batch_count = len(report["batches"])
+    is_one = batch_count == 1 or (batch_count < len(paths) and not report.get("repeats"))
     good, count = list[str | os.PathLike[str]](), 0
     with tempfile.TemporaryDirectory(prefix="kestrel-") as scratch:
-        for number, feed in enumerate([paths] if batch_count == 1 else ([path] for path in paths)):
+        for number, feed in enumerate([paths] if is_one else ([path] for path in paths)):
             try:
                 files = _judged(listing.local_files(feed), reading, keep)
             except InputError:  # `ingest --reject-to` refuses such a feed.

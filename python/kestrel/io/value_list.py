@@ -8,7 +8,7 @@ from collections.abc import Iterator
 from pathlib import Path
 from typing import Any, NamedTuple
 
-from kestrel.core.text import from_cell, texts
+from kestrel.core.text import from_cell, is_rounded, texts
 from kestrel.errors import InputError
 
 _SEPARATORS = ",;\t|"
@@ -17,9 +17,8 @@ _LIKE_JSON = re.compile(r"""[\[{]+\s*(["']|\Z)""")
 #: A card as pandas writes it once its column has a blank, or as a spreadsheet is told that it is text.
 _DRESSED_NUMBER = re.compile(r"""(\d{4,})\.0|'(\d+)|="(\d+)\"""")
 _LIKE_A_CARD = re.compile(r"(?!\d{4}-\d\d-\d\d)(?=\D*\d)[\w-]+")
-_LIKE_MANY = re.compile(
-    r".+\.(csv|tsv|txt|parquet)|[\w-]+([,\n][\w-]+)+|[\w-]*\d(, [\w-]*\d)+", re.IGNORECASE
-)
+_LIKE_MANY = re.compile(r"[\w-]+([,\n][\w-]+)+|[\w-]*\d(, [\w-]*\d)+")
+_LIKE_A_FILE = re.compile(r".+\.(csv|tsv|txt|parquet)", re.IGNORECASE)
 
 
 class Cell(str):
@@ -40,6 +39,12 @@ class Remarked(Cell):
     __slots__ = ()
 
 
+class _RemarkedTitle(Title, Remarked):
+    """Text above a header that may be a card and a remark."""
+
+    __slots__ = ()
+
+
 class _Header(NamedTuple):
     separator: str
     #: As `_folded` gives them.
@@ -48,17 +53,22 @@ class _Header(NamedTuple):
     place: int
 
 
-def values_of(given: str, column: str) -> list[Any]:
-    """What `--exclude COLUMN=GIVEN` leaves out."""
+def values_of(given: str, column: str, kind: str = "") -> list[Any]:
+    """What `--exclude COLUMN=GIVEN` leaves out. `kind` is the column's type, as a report words it."""
     if given.startswith("@"):
-        return read_values(given[1:], column)
-    if _LIKE_MANY.fullmatch(given) or (os.path.exists(given) and not os.path.isdir(given)):
+        return read_values(given[1:], column, kind)
+    if _LIKE_MANY.fullmatch(given) or is_like_a_file(given):
         raise InputError(
             f"--exclude would take {given!r} for one value; name a file as {column}=@FILE, "
             f"or that very value with --where \"{column} != 'VALUE'\""
         )
     # A null is listed as an empty text is.
     return [Remarked(given)] if given else ["", None]
+
+
+def is_like_a_file(text: str) -> bool:
+    """Whether a value may have been meant for the name of a file of values."""
+    return bool(_LIKE_A_FILE.fullmatch(text)) or (os.path.exists(text) and not os.path.isdir(text))
 
 
 def parts_of(text: str) -> list[str]:
@@ -71,21 +81,33 @@ def parts_of(text: str) -> list[str]:
     return [part for part in parts if part not in ("", text.strip())]
 
 
-def read_values(path: str, column: str) -> list[Any]:
+def numbers_in(title: str) -> list[str]:
+    """The values that a title would name in a column of numbers. The parts of a date are none."""
+    found = re.findall(r"(?<![\w.])-?\d+(?:\.\d+)?(?!\w)", re.sub(r"\b\d+([-/.])\d+\1\d+", " ", title))
+    return [number for number in found if number != title]
+
+
+def read_values(path: str, column: str, kind: str = "") -> list[Any]:
     """The file is Parquet or CSV with that column, in any letter case, or it has one value on each line."""
     try:
         data = Path(path).read_bytes()
-        return (
-            _from_parquet(data, path, column)
-            if data.startswith(b"PAR1")
-            else [each for cell in _from_text(data.decode(), path, column) for each in _readings(cell)]
-        )
+        if data.startswith(b"PAR1"):
+            return _from_parquet(data, path, column)
+        cells = _from_text(data.decode(), path, column)
     except OSError as error:
         raise InputError(f"cannot read {path}: {error.strerror or error}") from None
     except UnicodeError:
         raise InputError(f"{path} is neither UTF-8 text nor Parquet; save it as CSV in UTF-8") from None
     except csv.Error as error:
         raise InputError(f"{path} is not valid CSV: {error}") from None
+    for cell in filter(is_rounded, cells):
+        # No program shortens a number to 3e48, but a code may look so. Kestrel itself writes a float of 1e+16 or more so.
+        is_own_float = (
+            kind in ("float", "double") and "e" in cell and abs(float(cell.replace(",", "."))) >= 1e16
+        )
+        if not (is_own_float or (kind == "string" and cell.isalnum())):
+            raise InputError(f"{path} has {cell}, which a spreadsheet has rounded; save that column as text")
+    return [each for cell in cells for each in _readings(cell)]
 
 
 def _folded(name: str) -> str:
@@ -126,11 +148,15 @@ def _from_text(text: str, path: str, column: str) -> list[Cell]:
     # Files that were joined may each begin with a byte order mark, and need not end their last lines.
     lines = io.StringIO(text.replace("\ufeff", "\n"), newline="").readlines()
     quoted = {line.strip()[1:-1].strip() for line in lines if line.startswith('"')}
+    quoted |= {cell.replace('""', '"').strip() for cell in re.findall(r'"((?:[^"]|"")*+)"', text)}
     records = list(_records(lines, path, column))
     headed = [_cell(row, header, path, column, quoted) for header, row in records if header and row]
     unheaded = [row for header, row in records if not header]
     if first := next((header for header, _ in records if header), None):
         above = [title for (line,) in unheaded for title in _titles(line, first, path)]
+        above = [
+            _RemarkedTitle(each) if type(each) is Title and each not in quoted else each for each in above
+        ]
         return list(filter(None, [*above, *headed]))
     rows = [row for row in _rows(lines, 0, ",") if "".join(row).strip()]
     words = [list(map(_folded, row[0].split())) for row in rows[:2]]
@@ -163,11 +189,25 @@ def _records(lines: list[str], path: str, column: str) -> Iterator[tuple[_Header
         elif header:
             rows = _rows(lines, at, header.separator)
             if "".join(row := next(rows)).strip():
+                _refuse_hidden_rows(lines[at : at + rows.line_num], row, header, path, at + 1)
                 yield header, row
             at += rows.line_num - 1
         elif lines[at].strip():
             yield None, [lines[at]]
         at += 1
+
+
+def _refuse_hidden_rows(lines: list[str], row: list[str], header: _Header, path: str, number: int) -> None:
+    """Two stray quotes make one valid record of the rows between them, and their cards would not be left out."""
+    own = "".join(row[header.place : header.place + 1]).strip()
+    for line in lines if len(lines) > 1 and len(header.names) > 1 else ():
+        cells = [cell.strip(' "\r\n') for cell in line.split(header.separator)]
+        card = cells[header.place] if len(cells) == len(header.names) else own
+        if card != own and _LIKE_A_CARD.fullmatch(card):
+            raise InputError(
+                f"{path}: line {number} opens a quote that takes in {line.strip()!r}, which may be a row; "
+                "remove the quote, or save the list as Parquet"
+            )
 
 
 def _header(line: str, path: str, column: str) -> _Header | None:
@@ -206,7 +246,7 @@ def _titles(line: str, header: _Header, path: str) -> list[Cell]:
         raise InputError(
             f"{path} has the line {line.strip()!r} above its header, which may be a row; move or remove it"
         )
-    return list(map(Title, possible))
+    return list(map(Title, possible + [line.strip()] * (len(header.names) == 1)))
 
 
 def _cell(row: list[str], header: _Header, path: str, column: str, quoted: set[str]) -> Cell:
@@ -222,7 +262,5 @@ def _cell(row: list[str], header: _Header, path: str, column: str, quoted: set[s
         raise InputError(
             f"{path} has the row {row!r}, which does not fit its header, or is not one value; save it as CSV, with such a value in quotes"
         )
-    if re.fullmatch(r"\d[.,]\d+E\+\d+", cell):
-        raise InputError(f"{path} has {cell}, which a spreadsheet has rounded; save that column as text")
-    is_remarked = len(row) == 1 and cell not in quoted and parts_of(cell)
+    is_remarked = cell not in quoted and parts_of(cell)
     return Remarked(cell) if is_remarked else Cell(cell)

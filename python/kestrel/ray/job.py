@@ -243,6 +243,7 @@ class _Run:
         )
         with contextlib.closing(Pool(config, shape, self.head, self.keeper)) as pool:
             pool.wait_for_workers(self.resources, is_needless)
+            self.keeper.mention(is_waiting=False)
             if is_needless():
                 return None
             setup = notes.get("setup") or self._setup(options, pool)

@@ -92,6 +92,10 @@ class JobKeeper:
             self._estate.notes.update(notes)
         return driver == self._driver
 
+    async def needs(self) -> tuple[dict[str, int], bool]:
+        """What the job's workers reserve together, and whether its driver is waiting for them."""
+        return self._estate.notes.get("needs", {}), self._estate.notes.get("is_waiting", False)
+
     async def note_loaded(self, shard: int, digest: int) -> None:
         """A worker calls this before it uses the shard."""
         self._estate.loaded.add((shard, digest))
@@ -207,6 +211,21 @@ def end_all_that_wait() -> None:
     """Ends the workers of every job that has no driver, since a job that has one needs their room."""
     for actor in _keepers(""):
         actor.end.remote(None)
+
+
+def are_jobs_too_many(is_overdue: bool) -> bool:
+    """Whether several jobs of Kestrel's ask for more than this Ray has, so that they cannot all have their workers.
+
+    Nothing shows how much other work holds for good. So for a job that `is_overdue`, any other that waits
+    is one too many. One that runs will end without the CPUs that this one holds.
+    """
+    jobs = []
+    for actor in _keepers(""):
+        with contextlib.suppress(RayError, AttributeError):  # It is silent, or of another release.
+            jobs.append(ray.get(actor.needs.remote(), timeout=_HEAD_CHECK_SECONDS))
+    whole = ray.cluster_resources()
+    lacking = (sum(need.get(kind, 0) for need, _ in jobs) > whole.get(kind, 0) for kind in ("CPU", "memory"))
+    return (len(jobs) > 1 and any(lacking)) or (is_overdue and sum(waits for _, waits in jobs) > 1)
 
 
 def _keepers(prefix: str) -> Iterator[Any]:

@@ -6,6 +6,7 @@ import itertools
 import logging
 import math
 import queue
+import random
 import statistics
 import threading
 import time
@@ -25,7 +26,7 @@ from kestrel.errors import InputError, KestrelError, UnavailableError
 from kestrel.ray import notices
 from kestrel.ray.actor import WorkerConfig
 from kestrel.ray.head import Head
-from kestrel.ray.keeper import Keeper, end_all_that_wait
+from kestrel.ray.keeper import Keeper, are_jobs_too_many, end_all_that_wait
 from kestrel.runtime.local import MEMORY_MIN
 from kestrel.runtime.member import Member
 
@@ -163,7 +164,9 @@ class Pool:
     def wait_for_workers(self, resources: Resources, is_needless: Callable[[], bool]) -> None:
         """Waits for the workers, which an autoscaler may have to find nodes for, or until `is_needless`."""
         deadline, asked_at = time.monotonic() + resources.wait_seconds, time.monotonic()
-        limit, count = deadline, 0
+        limit, count, yields_at, patience = deadline, 0, math.inf, _START_SECONDS
+        workers, threads, memory, _ = self._shape
+        self._keeper.mention(needs={"CPU": workers * threads, "memory": workers * memory}, is_waiting=True)
         patient_until = asked_at + min(_START_SECONDS, resources.wait_seconds / 2)
         while len(self._members) < self._shape.workers:
             now = time.monotonic()
@@ -177,12 +180,21 @@ class Pool:
                     return
             elif now > deadline:
                 raise UnavailableError(self._shortage(resources.wait_seconds))
+            elif len(self._members) != count:
+                # At random, so that of two jobs that each hold a part, one is the first.
+                count, yields_at = len(self._members), now + patience * random.uniform(1, 2)
             if now > asked_at + _RETRY_SECONDS:
                 asked_at = now
                 if is_needless():
                     return
                 if now > patient_until and self._head.ask(self._lacks_room):
                     self._head.ask(end_all_that_wait)
+                    if now > yields_at and self._may_hold_up_another(
+                        limit - now < resources.wait_seconds / 2
+                    ):
+                        # Twice as long the next time, in case its workers were merely slow to start.
+                        yields_at, patience = math.inf, 2 * patience
+                        self._inbox.put(self._give_way)
             time.sleep(0.02)
 
     def dismiss(self, names: Iterable[str]) -> None:
@@ -205,6 +217,18 @@ class Pool:
         free, shape = ray.available_resources(), self._shape
         room = min(free.get("CPU", 0) // shape.threads, free.get("memory", 0) // shape.memory)
         return room < shape.workers - len(self._members)
+
+    def _may_hold_up_another(self, is_overdue: bool) -> bool:
+        """Whether it has idle workers without files, and may be waiting for a job that waits for those."""
+        has_idle_workers = bool(self._members) and not self._keeper.estate.notes.get("setup")
+        return has_idle_workers and self._head.ask(partial(are_jobs_too_many, is_overdue))
+
+    def _give_way(self) -> None:
+        """Gives all back, and asks again behind the others."""
+        actors, self._actors, self._members = self._actors, {}, {}
+        for actor in actors.values():
+            ray.kill(actor)
+        self._later(_RETRY_SECONDS, self._launch)
 
     def _shortage(self, seconds: float) -> str:
         whole = self._head.ask(ray.cluster_resources)
@@ -246,6 +270,8 @@ class Pool:
         self._when_done(actor.start.remote(name, self._config), self._on_start, name)
 
     def _on_start(self, name: str, reply: Future) -> None:
+        if name not in self._actors:
+            return
         if error := reply.exception():
             log.warning("%s did not start: %s", name, error)
             self._refusal = _refusal(error) or self._refusal

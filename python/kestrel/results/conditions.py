@@ -1,10 +1,11 @@
 """Tests of kept columns: what `--where` and `--exclude` mean."""
 
 import contextlib
+import io
 import os
 import re
 import uuid
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Callable, Iterable, Mapping, Sequence
 from decimal import Decimal
 from typing import Any, NamedTuple
 
@@ -14,9 +15,9 @@ import pyarrow.compute as pc
 
 from kestrel.core.text import from_cell, with_stray_bytes
 from kestrel.errors import InputError
-from kestrel.io.drift import parse_type
+from kestrel.io.drift import may_be_rounded, parse_type
 from kestrel.io.keys import hashes
-from kestrel.io.value_list import Cell, Remarked, Title, parts_of
+from kestrel.io.value_list import Cell, Remarked, Title, is_like_a_file, parts_of
 from kestrel.results.clock_times import is_clock_time, parse_clock_time
 from kestrel.results.reader import Among
 
@@ -25,6 +26,10 @@ Where = Mapping[str, Any] | str | Sequence[str] | None
 
 _ORDERS = {"<": "less", "<=": "less_equal", ">": "greater", ">=": "greater_equal"}
 _OPERATOR = r"(\s*)(<=|>=|!=|<>|<|>|(?<=\s)==|=)(.*)"
+#: A number as people write it, perhaps with a currency and with separators of thousands.
+_NUMBER = re.compile(r"[-+]?[$€£¥]?(\d+([.,_' ]\d{3})*([.,]\d*)?|\.\d+)([eE][-+]?\d+)?")
+#: An integer as a column of decimals lists it. `1.000` may be a thousand.
+_WHOLE_DECIMAL = re.compile(r"(?!-?\d{1,3}\.000\Z)(-?\d+)\.0+")
 #: A date or a time as it is listed if its year is before 0 or after 9999. Arrow cannot parse those.
 _FAR_TIME = re.compile(r"((?:-\d+|\d{5,})-\d\d-\d\d(?:[ T][\d:.]+)?)(?:\+00:00)?")
 #: A time whose offset has seconds, as most zones' had before 1900. Arrow cannot parse that either.
@@ -41,7 +46,7 @@ class _Unquoted(str):
 
 
 class _Bare(str):
-    """A value of `--where` without quotes around it, which the user may have meant for a list."""
+    """A value of `--where` without quotes, or of `exclude` outside a list, which the user may have meant for a list."""
 
     __slots__ = ()
 
@@ -58,17 +63,17 @@ class Condition(NamedTuple):
         listed = " or ".join(shown) if len(shown) <= 5 else f"one of {len(shown):,} values"
         return f"{self.column} {'is not' if self.operator == '!=' else self.operator} {listed}"
 
-    def doubts(self) -> dict[str, list[str]]:
+    def doubts(self, split: Callable[[str], list[str]] = parts_of) -> dict[str, list[str]]:
         """Each value that may be a list, or a card with a remark, with those of its parts that are not values too."""
         plain = {value for value in self.values if isinstance(value, str)}
         unquoted = (str(value) for value in self.values if isinstance(value, Remarked | _Bare))
-        parts = {value: [part for part in parts_of(value) if part not in plain] for value in unquoted}
+        parts = {value: [part for part in split(value) if part not in plain] for value in unquoted}
         return {value: own for value, own in parts.items() if own}
 
 
 def conditions(where: Where, exclude: Mapping[str, Any] | None, names: Sequence[str]) -> list[Condition]:
     """All that a row must pass, in a result that keeps the columns `names`."""
-    found = [Condition(name, "!=", _listed(name, given)) for name, given in (exclude or {}).items()]
+    found = [Condition(name, "!=", _excluded(name, given)) for name, given in (exclude or {}).items()]
     if isinstance(where, Mapping):
         return [Condition(name, "=", _listed(name, given)) for name, given in where.items()] + found
     parsed = [_parse(text, names) for text in ([where] if isinstance(where, str) else where or ())]
@@ -84,6 +89,18 @@ def reusable(where: Where) -> Where:
     if isinstance(where, Mapping):
         return {name: _listed(name, given) for name, given in where.items()}
     return where if isinstance(where, str | None) else list(where)
+
+
+def _excluded(name: str, given: Any) -> list[Any]:
+    """A file, its name or its raw lines would match no point, and so leave nothing out."""
+    values = _listed(name, given)
+    is_named = isinstance(given, os.PathLike) or (isinstance(given, str) and is_like_a_file(given))
+    has_line_ends = any(type(first) is str and re.fullmatch(r".*\n", first) for first in values[:1])
+    if is_named or has_line_ends or isinstance(given, io.IOBase):
+        raise InputError(
+            f"the values for {name} look like a file; give a list of the values themselves, without line ends"
+        )
+    return [_Bare(given)] if isinstance(given, str) else values
 
 
 def _listed(name: str, given: Any) -> list[Any]:
@@ -207,7 +224,7 @@ def _in_order(column: pa.ChunkedArray, operator: str, text: str) -> pa.ChunkedAr
     kind, column = column.type, comparable(column)
     if not text or text.lower() == "nan" or pa.types.is_boolean(column.type):
         raise ValueError(text)
-    if kind == pa.string() and re.fullmatch(r"[-+]?\d*\.?\d+", text):
+    if kind == pa.string() and _NUMBER.fullmatch(text):
         raise InputError(
             f"a column of text cannot be ordered against the number {text}, since as text 9 follows 10"
         )
@@ -241,6 +258,9 @@ def _value_set(column: pa.ChunkedArray, values: list[Any]) -> pa.Array:
         for each in _spellings(values)
         if not isinstance(each, Title) or _fits(column[:0], "=", str(each))
     ]
+    if pa.types.is_integer(column.type):
+        # Another result may have had the column as decimals, and so a list has them.
+        values = [_without_zeros(value) for value in values if not _has_fraction(value)]
     if pa.types.is_integer(column.type) and column.type.bit_width < 64:
         limits = np.iinfo(str(column.type))
         values = [
@@ -258,6 +278,16 @@ def _value_set(column: pa.ChunkedArray, values: list[Any]) -> pa.Array:
     return comparable(wanted).combine_chunks()
 
 
+def _without_zeros(value: Any) -> Any:
+    found = isinstance(value, str) and _WHOLE_DECIMAL.fullmatch(value)
+    return found[1] if found else value
+
+
+def _has_fraction(value: Any) -> bool:
+    number = value.as_py() if isinstance(value, pa.Decimal128Scalar) else value
+    return isinstance(number, Decimal) and number.is_finite() and number != number.to_integral_value()
+
+
 def _needs_wider_type(value: Any, held: range) -> bool:
     """Whether it is an integer that no row has, though a later result may, once the column has grown."""
     text = str(value.as_py() if isinstance(value, pa.Scalar) else value)
@@ -271,8 +301,7 @@ def _scalar(value: Any, kind: pa.DataType) -> pa.Scalar:
             return value
         value = np.float32(value.as_py()) if value.type == pa.float32() and value.is_valid else value.as_py()
     if isinstance(value, float | np.floating) and not pa.types.is_floating(kind) and value.is_integer():
-        # One blank makes pandas hold a column of cards as floats, which may have rounded them.
-        if abs(np.spacing(value)) > 1:
+        if may_be_rounded(value):
             raise ValueError(value)
         value = str(int(value))
     if isinstance(value, uuid.UUID) and kind == pa.string():

@@ -8,6 +8,7 @@ import numpy as np
 import pyarrow as pa
 
 from kestrel import _native
+from kestrel.core.measures import measure_bits
 from kestrel.core.parallel import in_parallel
 from kestrel.core.result_format import id_type_of, wide_id_type
 from kestrel.errors import InputError
@@ -158,7 +159,7 @@ def _combined(
         (first, _), counts, rest = np.split(rest, [2, 2 + rest[1]])
         # A float's leading 16 bits are its bin. `higher` counts the job's values beyond each edge.
         edges, higher = np.arange(first, first + len(counts) + 1) << 16, np.r_[counts[::-1].cumsum()[::-1], 0]
-        bits = values.clip(0, np.finfo(np.float32).max).astype(np.float32).view(np.uint32)
+        bits = measure_bits(values)
         rarities.append((values > 0) * share * count / (1 + np.interp(bits, edges, higher)))
     far, local = rarities[0].clip(1), np.maximum(*rarities[1:])
     return np.maximum(far, local).astype(np.float32), local > far

@@ -66,8 +66,12 @@ def opened(result: RowReader, points: Any, reading: dict[str, Any]) -> Iterator[
                 raise
             names = reading.get("id_column", "id"), reading.get("vector_column", "vector")
             options = Reading.of(*names, True, report.get("metric", "euclidean"))
-            local = stack.enter_context(copies.of_inputs(paths, options[:2], (), kept_names(report)))
-            good, count = stack.enter_context(as_ingested(local, options, (), len(report["batches"])))
+            local = stack.enter_context(
+                copies.of_inputs(
+                    paths, options[:2], (), kept_names(report), batch_count=len(report["batches"])
+                )
+            )
+            good, count = stack.enter_context(as_ingested(local, options, (), report))
             if not count:
                 raise
             own = stack.enter_context(_opened(result, good, reading))

@@ -18,49 +18,49 @@ def matching(batches: Sequence[str], patterns: Sequence[str]) -> list[str]:
 
 
 def stand_ins(later: Rankable, patterns: Sequence[str], earlier: Rankable) -> list[str]:
-    """The batches of `earlier` that match, and its newest in place of those that it lacks.
+    """The batches of `earlier` that match, and its newest in place of the patterns that match none.
 
     A *period* stands in for a period, however many slices each has. That is a day if whole days were asked for, and
     otherwise a name up to its first dot. Raises `InputError` if the names do not show what to compare.
     """
     known = oldest_first(earlier.report.get("batches", []))
-    own, asked = matching(known, patterns), matching(oldest_first(later.report["batches"]), patterns)
-    is_dated = all(map(date_of, asked))
-    is_by_day = is_dated and all(len(_stem(each)) <= _DATE_LENGTH for each in patterns)
-
-    def period_of(name: str) -> str:
-        return name[:_DATE_LENGTH] if is_by_day else _stem(name)
+    own = matching(known, patterns)
+    own_names = set(own)
+    unmatched = [
+        each for each in patterns if not (matching(own, [each]) if "*" in each else each in own_names)
+    ]
+    lacking = matching(oldest_first(later.report["batches"]), unmatched)
+    is_dated = all(map(date_of, lacking))
+    is_by_day = is_dated and all(len(_stem(each)) <= _DATE_LENGTH for each in unmatched)
 
     def by_period(names: Iterable[str]) -> dict[str, list[str]]:
         periods: dict[str, list[str]] = {}
         for name in names:
-            periods.setdefault(period_of(name), []).append(name)
+            periods.setdefault(name[:_DATE_LENGTH] if is_by_day else _stem(name), []).append(name)
         return periods
 
-    own_names, named = set(own), set(patterns)
-    own_periods, known_periods, given, whole = map(by_period, (own, known, patterns, later.report["batches"]))
-    # A pattern that matches a part of a period in the earlier result means only that part there.
-    lacking = by_period(
-        name
-        for name in asked
-        if (name not in own_names if name in named else period_of(name) not in own_periods)
+    own_periods, known_periods, given, whole = map(
+        by_period, (own, known, unmatched, later.report["batches"])
     )
     others = [name for name in reversed(known) if name not in own_names]
     others = [name for name in others if is_dated and date_of(name)] or others
     spare = [pair for pair in by_period(others).items() if pair[0] not in own_periods]
 
     chosen, singles = [], 0
-    for period, wanted in reversed(lacking.items()):
+    for period, wanted in reversed(by_period(lacking).items()):
         if not is_by_day and period not in given:
             raise _unclear(earlier, wanted[0])
+        asked = [each for each in dict.fromkeys(given.get(period, ())) if matching(wanted, [each])]
         if period in known_periods or not spare:
-            singles += len(named.intersection(wanted))
+            singles += len(asked)
             continue
         old_period, candidates = spare.pop(0)
         moved = [old_period + each[len(period) :] for each in given.get(period, ())]
-        if same_slices := matching(candidates, moved):
-            chosen += same_slices
-        elif len(wanted) == len(whole[period]):
+        # A period's only batch, if it has no slice's name, is that period.
+        namesakes = [] if whole[period] == [period] == given.get(period) else matching(candidates, moved)
+        if namesakes and all(matching(namesakes, [old_period + each[len(period) :]]) for each in asked):
+            chosen += namesakes
+        elif len(wanted) == len(whole[period]) or namesakes == candidates:
             chosen += candidates
         else:
             raise _unclear(earlier, wanted[0])

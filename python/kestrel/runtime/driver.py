@@ -101,7 +101,7 @@ class Driver:
         record: Callable[[dict], bool],
     ) -> None:
         self._spec, self._record = setup["spec"], record
-        self._detector, self._folder, self._excluded = detector, setup["folder"], excluded
+        self._detector, self._folder, self.excluded = detector, setup["folder"], excluded
         self._store = detector.store.impatient(timeout=_OPERATION_SECONDS)
         self._zero = time.monotonic() - seconds_before
         self._poll_seconds = max(_POLL_SECONDS, setup["spec"]["workers"] / _POLLS_PER_SECOND_MAX)
@@ -230,10 +230,10 @@ class Driver:
                 for attempt in orphans:
                     self._pool.submit(self._tell_death, live.member.peer, attempt, "its worker was lost")
             if old.get(name) != live:
-                member, works = live.member, live.actor is not None and name not in self._excluded.tasks
+                member, works = live.member, live.actor is not None and name not in self.excluded.tasks
                 place = {"name": name, "host": member.host, "address": member.endpoint}
                 place |= {"rack": member.rack, "copyset": member.copyset}
-                duties = {"works": works, "stores": name not in self._excluded.files}
+                duties = {"works": works, "stores": name not in self.excluded.files}
                 stay = {"incarnation": member.incarnation, "notice": self._notice(member)}
                 events.append({"up": place | stay | duties})
         return [json.dumps(event) for event in events]
@@ -267,7 +267,7 @@ class Driver:
         if self._should_introduce and introductions.is_the_plan(assignments):
             self._should_introduce = False
             self.in_background(
-                partial(introductions.introduce, self._live_nodes, self._excluded.tasks | {node})
+                partial(introductions.introduce, self._live_nodes, self.excluded.tasks | {node})
             )
 
     def _on_reply(self, attempts: list[int], reply: Future, peer: tuple[str, str] | None = None) -> None:
@@ -349,7 +349,9 @@ class Driver:
         if self.now() >= self._poll_at:
             self._poll_at = self.now() + self._poll_seconds
             for node, actor in self._busy_actors().items():
-                actor.meters.remote().future().add_done_callback(partial(self._on_cpu, node))
+                poll = actor.meters.remote().future()
+                poll.add_done_callback(partial(self._on_cpu, node))
+                self._detector.calls.note(self.member(node).worker, poll)
             for attempt in self._adopted.copy():
                 actor = self._adopted.pop(attempt)
                 reply = actor.collect.remote(self._folder, attempt).future()
@@ -382,19 +384,30 @@ class Driver:
                 "operation-failed", {"operation": operation, "unreachable": unreachable, "reason": str(error)}
             )
 
-    def inherit(self) -> bool:
+    def inherit(self, wait_for_others: Callable[[set[str]], bool] | None = None) -> bool:
         """Takes over what an earlier coordinator started, and learns what it finished. A node that does not
-        answer is passed over: what it alone knew is done again.
+        answer is passed over: what it alone knew is done again. But `wait_for_others` is first given the nodes
+        that did answer, and if it has waited, all are asked once more.
 
         Returns false, and the job cannot go on in this folder, if tasks of another format have run there."""
-        live_nodes = self._detector.live_nodes()
         store = self._detector.store.impatient(timeout=_INHERIT_SECONDS)
-        # First, so that an attempt which is not among these has left its receipt already.
-        running = self._adopt([live.actor for live in live_nodes.values() if live.actor])
-        listings = {
-            name: self._pool.submit(store.list, live.member.peer, self._folder)
-            for name, live in live_nodes.items()
-        }
+
+        def ask() -> tuple[dict[str, LiveNode], list[dict], dict[str, Future]]:
+            nodes = self._detector.live_nodes()
+            # First, so that an attempt which is not among these has left its receipt already.
+            adopted = self._adopt([live.actor for live in nodes.values() if live.actor])
+            list_files = partial(self._pool.submit, store.list)
+            lists = {name: list_files(live.member.peer, self._folder) for name, live in nodes.items()}
+            return nodes, adopted, lists
+
+        live_nodes, running, listings = ask()
+        answered = {name for name, listing in listings.items() if not listing.exception()}
+        if wait_for_others and wait_for_others(answered):
+            # The schedule has heard nothing and started nothing, and no first answer is kept. So this is the takeover
+            # of a coordinator that came later, and can mix no files that such a one could not.
+            self._actors.clear()
+            self._adopted.clear()
+            live_nodes, running, listings = ask()
         files, receipt_holders, interim_holders = [], {}, {}
         for name, listing in listings.items():
             stored = [] if listing.exception() else listing.result()

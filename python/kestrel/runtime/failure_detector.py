@@ -17,6 +17,7 @@ from typing import NamedTuple, Protocol
 from ray.actor import ActorHandle
 
 from kestrel import _native
+from kestrel.runtime.calls import Calls, knock
 from kestrel.runtime.member import Member
 
 log = logging.getLogger(__name__)
@@ -105,6 +106,7 @@ class FailureDetector:
     ) -> None:
         """`watch_members` is given what to call at each change. The detector closes what it returns."""
         self.store, self._find_workers = store, find_workers
+        self.calls = Calls()
         self._lock = threading.Lock()
         self._members_changed, self._ping_now = threading.Event(), threading.Event()
         self._closed = False
@@ -138,6 +140,14 @@ class FailureDetector:
         before, silent = time.monotonic() - seconds, self._silent
         members = self._membership.members().values()
         return sorted(m.name for m in members if silent.get((m.name, m.incarnation), before) < before)
+
+    def not_answering_calls(self, seconds: float) -> list[Member]:
+        """The members whose stores answer, but whose workers have not for so long."""
+        return [
+            member
+            for member, actor in self._live_nodes.values()
+            if actor and self.calls.is_unanswered(member.worker, actor, seconds)
+        ]
 
     def adapt_timeout(self, job_round: int, job_seconds: float) -> None:
         """Suits the limit on silence to how far the running job has come."""
@@ -191,7 +201,7 @@ class FailureDetector:
             try:
                 actors = {member.worker: actor for member, actor in workers.current().values()}
                 for name in actors.keys() - self._actors.keys():
-                    actors[name].cancel.remote("warm-up", None)  # Opens the connection ahead of any job.
+                    knock(actors[name])  # Opens the connection ahead of any job.
             except Exception:
                 log.exception("cannot find the workers")
                 continue

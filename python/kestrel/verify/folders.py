@@ -30,10 +30,12 @@ from kestrel.io.vectors import as_lists
 from kestrel.results import first_rows
 from kestrel.verify.brute_force import unit_vectors
 from kestrel.verify.check import Effort, Verdict, check, spread_on_threads
+from kestrel.verify.groups import DEFINITION_MIN, check_groups
 from kestrel.verify.kept import check_kept
 from kestrel.verify.links import check_links, check_neighbors_exist
 from kestrel.verify.pairs import check_pairs, check_report
 from kestrel.verify.progress import Show, show_nothing
+from kestrel.verify.scaled import as_scored
 from kestrel.verify.scans import RESULT_COLUMNS, SCORE_COLUMNS, THREADS, Claims, Piece, item_type, vectors_of
 from kestrel.verify.shuffle import LocalScratch
 from kestrel.verify.signs import as_bits, naming_ids
@@ -241,9 +243,10 @@ def check_folder(
     elif report:
         claims = Claims.of(report)
     else:
-        claims = Claims(
-            next((len(batch["neighbors"][0]) for piece in results for batch in piece.batches()), 0)
-        )
+        first = next((batch for piece in results for batch in piece.batches()), None)
+        if first is not None and "neighbors" not in first.schema.names:
+            raise InputError(f"{out} has no lists of neighbours; give the input first, and the result last")
+        claims = Claims(0 if first is None else len(first["neighbors"][0]))
     claims = claims if k is None else dataclasses.replace(claims, k=k)
     if report and claims.has_queries != bool(queries):
         raise InputError(
@@ -310,8 +313,14 @@ def check_folder(
         with naming_ids(claims.is_signed):
             check_neighbors_exist(results, points, verdict.k)
     elif needs_links:
+        claims = dataclasses.replace(claims, k=verdict.k)
+        searched = [_Prepared(piece, claims.metric, report.get("precision") != "float64") for piece in points]
         with naming_ids(claims.is_signed), tempfile.TemporaryDirectory(prefix="kestrel-") as folder:
-            check_links(results, verdict.k, verdict.scoring, claims.metric, spread, LocalScratch(folder))
+            searched, scored = as_scored(searched, results, claims)
+            check_links(scored, verdict.k, verdict.scoring, claims.metric, spread, LocalScratch(folder))
+            if claims.scoring and report.get("score_definition", 1) >= DEFINITION_MIN:
+                check_groups(searched, scored, claims, report["duplicate_groups"], spread)
+                verdict = dataclasses.replace(verdict, has_groups=True)
     return dataclasses.replace(verdict, kept=tuple(names))
 
 
@@ -329,6 +338,11 @@ def kept_names(out: str | os.PathLike) -> list[str]:
     """The columns of its input that a result's report says it keeps. A key called `key` came from the ids."""
     kept = (report := _report(out)).get("kept", {})
     return typed_as((name for name in kept if not name == report.get("key") == KEY_NAME), kept)
+
+
+def batch_count(out: str | os.PathLike) -> int:
+    """How many batches the job of an export read, or 0 for any other result."""
+    return len(_report(out).get("batches", ()))
 
 
 def _other_columns(out: str | os.PathLike) -> list[str]:
@@ -440,6 +454,9 @@ def _check_layout(out: str | os.PathLike, report: dict) -> None:
     is_scored = report["scores"] in SCORINGS
     if is_scored and "duplicate_groups" not in report:
         raise WrongResultError(f"the report of {out} has lost its duplicate_groups")
+    for name in ("score_definition", "scores_scaled_by_power_of_two"):
+        if not isinstance(report.get(name, 0), int):
+            raise WrongResultError(f"the report of {out} gives {report[name]!r} for its {name}")
     if report.get("metric", "euclidean") not in ("euclidean", "cosine"):
         raise WrongResultError(f"the report of {out} has the unknown metric {report['metric']!r}")
     for path in _files(Path(out)):

@@ -14,12 +14,22 @@ from typing import NamedTuple, Self
 import numpy as np
 import pyarrow as pa
 
+from kestrel.core.measures import BIN_COUNT, measure_bits
 from kestrel.core.parallel import in_parallel
 from kestrel.errors import WrongResultError
 from kestrel.verify import shuffle
 from kestrel.verify.check import Spread
 from kestrel.verify.progress import titled
-from kestrel.verify.scans import FIRST_COMBINED, REASONS, THREADS, Piece, Rows, k_distances_of, result_rows
+from kestrel.verify.scans import (
+    FIRST_COMBINED,
+    REASONS,
+    SECOND_COMBINED,
+    THREADS,
+    Piece,
+    Rows,
+    k_distances_of,
+    result_rows,
+)
 from kestrel.verify.shuffle import ELSEWHERE
 
 #: scikit-learn adds this to every mean reachability distance, so that no density is infinite.
@@ -37,7 +47,7 @@ _SLOTS_PER_ROW = 16
 _HASH_FACTOR = np.uint64(0x9E3779B97F4A7C15)
 #: What one share or bucket may take where nothing sets a limit.
 STEP_BYTES = 1 << 30
-_COMBINED = ("combined", FIRST_COMBINED)
+_COMBINED = ("combined", SECOND_COMBINED, FIRST_COMBINED)
 _FLOAT32 = np.finfo(np.float32)
 
 
@@ -241,7 +251,7 @@ def _offer_k_distances(share: _Share, job: _Job) -> _Step:
     values = np.full(len(ids), ELSEWHERE, np.float32)
     values[_search(ids, np.concatenate(own))] = k_distances
     handles = {"ids": shuffle.save(share.scratch, f"ids-{share.number}", ids)}
-    return _Step(share.number, handles, job.offer(share, "k-distances", ids, values), _histogram(k_distances))
+    return _Step(share.number, handles, job.offer(share, "k-distances", ids, values), histogram(k_distances))
 
 
 @titled("checking that each neighbour exists")
@@ -289,7 +299,7 @@ def _drop_vouched(share: _Share, job: _Job) -> _Step:
     handles = {
         "measures": shuffle.save(share.scratch, f"final-{share.number}", ids, scores, reasons, *measures)
     }
-    return _Step(share.number, handles, histograms=np.array([_histogram(each) for each in measures]))
+    return _Step(share.number, handles, histograms=np.array([histogram(each) for each in measures]))
 
 
 @titled("comparing the scores", is_light=True)
@@ -373,9 +383,9 @@ def _combined_measures(
     measure if it is vouched for, and its three measures if not, as docs/scores.md defines them.
 
     One changed bit in a measure can change a rank, so sums are taken in order."""
-    is_vouched, rounded, blocks = np.zeros(len(k_distances), bool), _rounded(k_distances), []
+    is_vouched, rounded, blocks = np.zeros(len(k_distances), bool), rounded_k_distances(k_distances), []
     power, is_first = job.power, job.scoring == FIRST_COMBINED
-    usual = (np.flatnonzero(_above(counts) * 10 <= counts.sum())[0].astype(np.uint32) << 16).view(np.float32)
+    usual = usual_k_distance(counts)
     for rows, places in lists:
         own, theirs = k_distances[places.own], rounded.take(places.neighbors)
         stand_in, wide = np.minimum(own, usual)[:, None], own.astype(np.float64)
@@ -386,17 +396,23 @@ def _combined_measures(
         is_witness = is_first | (wide < 4**power * mean)
         is_vouched[places.neighbors[(rows.distances > theirs / 2**power) & is_witness[:, None]]] = True
         around = np.maximum(mean, stand_in[:, 0])
-        vouched_far, far, local, beside = measures = np.zeros((4, len(own)), np.float32)
-        vouched_far[:] = (2 * wide - around).clip(0, _FLOAT32.max)
-        far[:] = (2 * wide - around + (not is_first) * (wide - around).clip(0)).clip(0, _FLOAT32.max)
+        vouched_far, far, local, beside = measures = np.zeros((4, len(own)))
+        vouched_far[:] = 2 * wide - around
+        far[:] = vouched_far + (not is_first) * (wide - around).clip(0)
         is_apart = 32**power * rounded[places.own].astype(np.float64) > usual
-        local[:] = is_apart * _ratio_above_one(wide, mean)
+        local[is_apart] = _ratio_above_one(wide, mean)[is_apart]
         near = grouped[is_apart[grouped] & (not is_first)]
         beside[near] = _ratio_above_one(
             wide[near], _mean_in_order(np.maximum(theirs[near], usual / 32**power))
         )
+        measures = measure_bits(measures if job.scoring == "combined" else measures.clip(max=_FLOAT32.max))
         blocks.append((places.own, rows.scores.copy(), rows.reasons.astype(np.int8), *measures))
     return is_vouched, [np.concatenate(column) for column in zip(*blocks, strict=True)]
+
+
+def usual_k_distance(counts: np.ndarray) -> np.float32:
+    """The 90th percentile of those that are not zero, given their `histogram`."""
+    return (np.flatnonzero(_above(counts) * 10 <= counts.sum())[0].astype(np.uint32) << 16).view(np.float32)
 
 
 def _mean_in_order(rows: np.ndarray) -> np.ndarray:
@@ -405,18 +421,18 @@ def _mean_in_order(rows: np.ndarray) -> np.ndarray:
 
 def _ratio_above_one(own: np.ndarray, mean: np.ndarray) -> np.ndarray:
     with np.errstate(divide="ignore", invalid="ignore"):
-        return np.where(own > mean, own / mean, 0).clip(max=_FLOAT32.max)
+        return np.where(own > mean, own / mean, 0)
 
 
-def _rounded(k_distances: np.ndarray) -> np.ndarray:
+def rounded_k_distances(k_distances: np.ndarray) -> np.ndarray:
     """To four bits of fraction, as a neighbour's k-distance is."""
     leading = k_distances.view(np.uint32) >> 19
     return np.where(leading, leading << 19 | 1 << 18, 0).astype(np.uint32).view(np.float32)
 
 
-def _histogram(values: np.ndarray) -> np.ndarray:
-    """For each value of a float's leading 16 bits, how many positive values have it."""
-    return np.bincount(values[values > 0].view(np.uint32) >> 16, minlength=1 << 15)
+def histogram(values: np.ndarray) -> np.ndarray:
+    """For each value of a float's leading 16 bits, how many positive values have it. They may be `measure_bits`."""
+    return np.bincount(values[values > 0].view(np.uint32) >> 16, minlength=BIN_COUNT)
 
 
 def _above(counts: np.ndarray) -> np.ndarray:

@@ -29,7 +29,7 @@ def allowing_for_rejects(
         if "batches" not in report:
             raise
         reading = Reading(columns[0], columns[1], True, report.get("metric", "euclidean"))
-        with as_ingested(inputs, reading, kept_names(out), len(report["batches"])) as (good, count):
+        with as_ingested(inputs, reading, kept_names(out), report) as (good, count):
             if not count:
                 raise
             verdict = check(good)

@@ -19,6 +19,8 @@ from kestrel.verify.signs import flipped
 RESULT_COLUMNS = ["id", "neighbors", "distances"]
 #: The default score as it was first defined, which the results of that time keep.
 FIRST_COMBINED = "combined-1"
+#: The same for its second definition, which capped each measure at the largest float32, as the first did.
+SECOND_COMBINED = "combined-2"
 SCORE_COLUMNS = ["score", "reason"]
 #: A row's reason is held as its position here.
 REASONS = ("far", "local")
@@ -68,13 +70,15 @@ class Claims:
 
     k: int
     digest: str | None = None
-    #: One of `SCORINGS` or `FIRST_COMBINED`, if it has scores.
+    #: One of `SCORINGS`, `FIRST_COMBINED` or `SECOND_COMBINED`, if it has scores.
     scoring: str | None = None
     metric: str = "euclidean"
     #: Whether the rows are those of queries from another input.
     has_queries: bool = False
     #: Whether ids, which every piece then gives as uint64, are in the order of signed numbers.
     is_signed: bool = False
+    #: The scores and the groups are those of the points times this power of two.
+    scale_exponent: int = 0
 
     @staticmethod
     def of(report: dict) -> "Claims":
@@ -82,10 +86,10 @@ class Claims:
         scoring = report.get("scores")
         # Earlier versions had scorings of other names, and no groups. Their scores are not checked.
         is_checked = scoring in SCORINGS or "duplicate_groups" in report
-        # Nor are those of distances that were too large or too small for the lists to hold.
-        is_checked &= "scores_scaled_by_power_of_two" not in report
         if has_first_scores(report):
             scoring = FIRST_COMBINED
+        elif scoring == "combined" and report["score_definition"] == 2:
+            scoring = SECOND_COMBINED
         return Claims(
             report["k"],
             report.get("digest"),
@@ -93,6 +97,7 @@ class Claims:
             report.get("metric", "euclidean"),
             "queries" in report,
             str(report.get("id_type")).startswith("int"),
+            report.get("scores_scaled_by_power_of_two", 0),
         )
 
 
@@ -284,7 +289,7 @@ def pick_rows(piece: Piece, claims: Claims, wanted: np.ndarray) -> list[Rows]:
 def summarize_input(piece: Piece, wanted: np.ndarray, draw: Draw) -> tuple[Census, np.ndarray, np.ndarray]:
     """The ids' census, and the ids and vectors of the points in `wanted`."""
     censuses, ids_found, vectors_found = [], [], []
-    for ids, vectors in _points(piece):
+    for ids, vectors in points_of(piece):
         censuses.append(Census.of(ids, draw))
         found = is_in(ids, wanted)
         ids_found.append(ids[found])
@@ -302,7 +307,7 @@ def count_ids(piece: Piece, draw: Draw) -> Census:
 @titled("brute force")
 def search_input(piece: Piece, queries: nearest.Queries, k: int) -> nearest.Pairs:
     """Each query's `k` nearest among the points of one piece, by brute force."""
-    return nearest.nearest([nearest.scan(queries, *points, k) for points in _points(piece)], k)
+    return nearest.nearest([nearest.scan(queries, *points, k) for points in points_of(piece)], k)
 
 
 def k_distances_of(rows: Rows) -> np.ndarray:
@@ -349,7 +354,8 @@ def _check_form(rows: Rows, has_queries: bool) -> None:
             raise WrongResultError(f"the row of id {rows.ids[cells.any(axis=1)][0]} {fault}")
 
 
-def _points(piece: Piece) -> Iterator[tuple[np.ndarray, np.ndarray]]:
+def points_of(piece: Piece) -> Iterator[tuple[np.ndarray, np.ndarray]]:
+    """The ids and the vectors of a piece of the input, a batch at a time."""
     for batch in piece.batches():
         yield _ids(batch), vectors_of(batch)
 

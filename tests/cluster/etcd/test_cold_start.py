@@ -3,7 +3,7 @@
 import itertools
 
 from kestrel.cluster.etcd import cold_start
-from kestrel.cluster.etcd.cold_start import Report
+from kestrel.cluster.etcd.cold_start import Report, successors
 
 EMPTY = Report()
 
@@ -69,3 +69,9 @@ def test_members_from_before_a_restore_never_start():
 def test_the_last_member_that_answers_names_the_way_out():
     allowed, reason = cold_start.starters({"a": disk(5), "d": EMPTY}, "abcd")
     assert not allowed and "waits for b, c" in reason and "`kestrel restore` on a" in reason
+
+
+def test_a_restore_makes_a_retired_host_a_member_only_if_there_is_no_other():
+    reports = {name: Report(1, list("abc"), is_voter=True) for name in "abde"}
+    assert successors(reports, "a", list("abcde"), ["c"], {}, {"d"}) == list("abe")
+    assert successors(reports, "a", list("abcde"), ["c", "e"], {}, {"d"}) == list("abd")

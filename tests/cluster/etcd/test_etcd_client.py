@@ -8,7 +8,7 @@ from concurrent.futures import ThreadPoolExecutor, wait
 
 import pytest
 from kestrel.cluster import etcd as store
-from kestrel.cluster.errors import Rejected
+from kestrel.cluster.errors import Rejected, Unknown
 from kestrel.cluster.etcd import Absent, Created, Get, Mirror, Modified, Put, Session, campaign, checksum
 from kestrel.core.system import Process
 from kestrel.errors import UnavailableError
@@ -127,6 +127,37 @@ def test_counting_stays_exact_while_each_member_is_paused_in_turn(cluster, etcd)
         count_up(5 * (turn + 1))
         member.signal(signal.SIGCONT)
     mirror.close()
+
+
+def test_a_write_that_went_to_a_lost_leader_is_given_up_though_other_requests_succeed(cluster):
+    """A follower passes the write on, and never answers it. An election that outlasts the write's timeout shows nothing."""
+
+    def read_until(client, done: threading.Event) -> None:
+        with ThreadPoolExecutor(8) as pool:
+            while not done.wait(0.1):
+                pool.submit(client.get, "t/key", fast=True)
+
+    def with_one_leader(status: dict) -> list[dict] | None:
+        members = sorted(status["etcd"], key=lambda member: member["leader"])
+        return members if [m["leader"] for m in members if m["healthy"]] == [False, False, True] else None
+
+    def is_given_up() -> bool:
+        _, follower, leader = cluster.wait_for(with_one_leader)
+        client, done = store.connect_to(cluster.config, [follower["host"]], 120), threading.Event()
+        client.put("t/lost", "before")
+        Process.of(leader["pid"]).signal(signal.SIGSTOP)
+        threading.Thread(target=read_until, args=(client, done), daemon=True).start()
+        try:
+            client.txn(then=[Put("t/lost", "after")])
+        except Unknown as error:
+            return "leader changed" in str(error)
+        finally:
+            done.set()
+            Process.of(leader["pid"]).signal(signal.SIGCONT)
+        return False
+
+    assert any(is_given_up() for _ in range(8))
+    cluster.wait_for(with_one_leader)
 
 
 def test_without_a_quorum_a_read_fails_rather_than_guesses(cluster, etcd):

@@ -155,6 +155,30 @@ def fatal(level: str, message: str, error: str) -> str:
         ("unexpected fault address 0x7f843c006000\nfatal error: fault\n", True),
         ("panic: tocommit(9) is out of range [lastIndex(4)]\n", True),
         (fatal("panic", "failed to open database", "open db: permission denied") + "panic: failed\n", False),
+        ('{"level":"fatal","msg":"range failed to find revision pair","revision-main":41}\n', True),
+        (fatal("fatal", "failed to find a bucket", ""), True),
+        (fatal("fatal", "failed to write to a bucket", "incompatible value"), True),
+        (fatal("fatal", "failed to delete a key", "incompatible value"), True),
+        (fatal("fatal", "failed to tombstone an existing key", "mvcc: revision not found"), True),
+        (fatal("fatal", "failed to unmarshal mvccpb.KeyValue", "invalid length"), True),
+        (fatal("fatal", "failed to open database", "checksum error"), True),
+        (fatal("fatal", "unexpected panic during defrag", ""), True),
+        (
+            fatal(
+                "fatal", "discovery failed", "cannot detect storage schema version: missing term information"
+            ),
+            True,
+        ),
+        (
+            fatal("fatal", "discovery failed", "cannot create migration plan: version 3.9 is not supported"),
+            False,
+        ),
+        (
+            fatal("fatal", "discovery failed", "listen tcp 127.0.0.1:2380: bind: address already in use"),
+            False,
+        ),
+        (fatal("fatal", "failed to commit tx", "write db: no space left on device"), False),
+        (fatal("fatal", "failed to open database", "open db: too many open files"), False),
         (fatal("fatal", "failed to create WAL", "no space left on device"), False),
         (fatal("fatal", "invalid downgrade; server version is lower than determined", ""), False),
         (fatal("fatal", "discovery failed", "membership: too many learner members in cluster"), False),

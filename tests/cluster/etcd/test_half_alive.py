@@ -226,14 +226,24 @@ def test_a_cold_start_does_not_wait_for_a_spare_host_that_was_retired(start_clus
     connect(cluster.config, patience=120).get("test")
 
 
-def test_a_host_stays_retired_through_a_restore(start_cluster, tmp_path):
+@pytest.mark.parametrize(
+    ("backup", "loses_a_note"), [("backup", False), ("before-the-drain", False), ("backup", True)]
+)
+def test_a_host_stays_retired_through_a_restore(start_cluster, tmp_path, backup, loses_a_note):
     cluster, staying = start_cluster(4), ["host0", "host1", "host2"]
+    cluster.kestrel("backup", tmp_path / "before-the-drain")
     cluster.kestrel("drain", "node3")
     crash(cluster, "host3")
     cluster.kestrel("backup", tmp_path / "backup")
-    cluster.kestrel("restore", tmp_path / "backup", "--overwrite", "--without", "host3")
+    cluster.kestrel("restore", tmp_path / backup, "--overwrite", "--without", "host3")
     etcd = connect(cluster.config, patience=120)
     cluster.wait_for(lambda _: all(etcd.get(write_offs.WRITTEN_OFF + host) for host in staying))
+    if loses_a_note:
+        crash(cluster, "host2")
+        (note := write_offs.NoteFile(cluster.config, "host2")).path.unlink()
+        start_hosts(cluster, "host2")
+        cluster.wait_for(lambda _: "host2" not in note.read().written_off)
+        assert note.read().retired == {"host3"}
     crash(cluster, *staying)
     start_hosts(cluster, *staying)
     connect(cluster.config, patience=120).get("test")

@@ -9,6 +9,7 @@ from pathlib import Path
 import pytest
 from kestrel.cluster.etcd.disk import ask_hosts
 from kestrel.cluster.etcd.members import members
+from kestrel.cluster.processes import ProcessRegistry
 from kestrel.cluster.restore import enrolment
 
 from tests.cluster.etcd.test_etcd_members import crash, start_hosts, voters
@@ -96,3 +97,30 @@ def test_a_host_without_room_neither_takes_nor_keeps_the_only_seat_for_a_learner
         rig.until(lambda: "host2" not in members(rig.config, etcd))
         filler.unlink()
         rig.cluster.wait_for(lambda status: len(voters(status)) == 3)
+
+
+def test_a_restore_passes_over_a_full_host(start_rig):
+    rig = start_rig(4)
+    rig.kestrel("backup", rig.folder / "backup")
+    with on_a_small_disk(rig, "host2", rig.config.hosts["host2"].dir / "etcd", 16):
+        start_hosts(rig.cluster, "host2")
+        rig.until(lambda: ask_hosts(rig.config, ["host2"]))
+        rig.kestrel("restore", rig.folder / "backup", "--overwrite")
+        assert sorted(members(rig.config, rig.etcd)) == ["host0", "host1", "host3"]
+
+
+def test_a_dead_learner_does_not_keep_another_host_from_joining(start_rig):
+    rig = start_rig(3)
+    rig.kestrel("backup", rig.folder / "backup")
+    rig.arm("etcd.after_add_learner")
+    with rig.cluster.popen("restore", rig.folder / "backup", "--overwrite") as restore:
+        try:
+            pid = int(rig.caught("etcd.after_add_learner").suffix[1:])
+            hosts = rig.config.hosts
+            (dead,) = (
+                name for name in hosts if ProcessRegistry(rig.config, name).find("supervisor").pid == pid
+            )
+            crash(rig.cluster, dead)
+            rig.until(lambda: sum(report.is_voter for report in ask_hosts(rig.config).values()) == 2)
+        finally:
+            restore.kill()

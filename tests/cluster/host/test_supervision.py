@@ -224,6 +224,12 @@ def test_up_passes_over_no_option_that_differs_from_the_clusters_file(cluster, o
     cluster.kestrel("up", cluster.dir, "--set=copies=2")
 
 
+def test_up_does_not_pretend_to_hold_nodes_to_the_cores_that_their_file_only_names(cluster):
+    assert not cluster.config.settings.confine
+    reply = cluster.kestrel("up", cluster.dir, f"--cores={cluster.config.nodes['node0'].cores}", check=False)
+    assert reply.returncode == 4 and "confine = false" in reply.stderr
+
+
 def test_a_node_is_held_to_its_cores(start_cluster):
     node = start_cluster(1, 1, "--cores=1").node("node0")
     cores = [os.sched_getaffinity(node["pid"]), *ask_threads(node["worker_pid"], os.sched_getaffinity)]

@@ -64,6 +64,16 @@ def test_the_result_stays_if_the_new_job_fails_or_cannot_run(rig):
     assert not states(rig, "failing") and not rig.etcd.list(keys.pin("failing"))
 
 
+def test_a_failure_that_nobody_followed_shows_in_the_jobs_and_to_the_next_afresh(rig):
+    old = out_of_date(rig, "unseen", first_late_id=99)
+    rig.kestrel("run", "unseen", "--job=unseen", "--afresh", "--detach")
+    rig.until(lambda: states(rig, "unseen").get("unseen@again") == "failed")
+    assert rig.client.run("unseen", "unseen").record == old.record
+    assert states(rig, "unseen") == {"unseen": "committed", "unseen@again": "failed"}
+    with pytest.raises(errors.JobFailedError, match="keeps its earlier result"):
+        rig.client.run("unseen", "unseen", afresh=True)
+
+
 def test_a_replacement_is_cancelled_by_its_jobs_id_and_given_up_once_the_batches_are_as_before(rig):
     old = out_of_date(rig, "undone")
     held = held_replacement(rig, "undone")

@@ -5,7 +5,13 @@ import signal
 from pathlib import Path
 
 import numpy as np
-from kestrel.cluster.jobs.staffing import may_hold_work
+import pytest
+from kestrel import cli
+from kestrel.cluster.catalog.records import COORDINATOR, JOBS, PROGRESS, history
+from kestrel.cluster.config import Config
+from kestrel.cluster.etcd import Get
+from kestrel.cluster.jobs.staffing import may_hold_work, may_share_receipts
+from kestrel.cluster.membership import WORKERS
 
 from tests.cluster.conftest import Rig
 from tests.faults.cluster import ails
@@ -70,3 +76,112 @@ def test_a_worker_that_is_killed_as_it_indexes_does_not_fetch_its_points_again(s
 def test_after_a_power_cut_a_job_awaits_the_hosts_that_it_lost_first():
     progress = {"lost": ["first"], "left": ["preempted"], "never_had": ["retired"]}
     assert may_hold_work(["first", "last", "preempted", "retired"], progress) == {"first", "last"}
+
+
+#: With this limit the job has no room to start again.
+RUN_WITHOUT_ROOM = ("run", "cards", "--job=night", "--detach", "--regions=3", "--max-replication=1")
+
+
+def held_in_the_last_round(rig: Rig) -> Path:
+    """Starts the job, and returns the failpoint that holds it."""
+    rig.client.ingest("cards", flat_cloud(30_000))
+    hold = rig.arm("task.finish.start", "always hold")
+    rig.kestrel(*RUN_WITHOUT_ROOM)
+    rig.until(lambda: "finish" in history(rig.etcd, "night").get("attempts", ()))
+    return hold
+
+
+#: So that the wait for disks ends only when they are back, however slowly a node starts.
+ENDLESS_LULL = """import sys
+if "default_worker.py" in " ".join(sys.orig_argv[:3]):
+    from kestrel.cluster.jobs import staffing
+    staffing._RETURN_LULL_SECONDS = 3600
+"""
+
+
+def test_a_job_that_restarts_goes_on_only_once_the_node_that_it_lost_first_has_its_worker(
+    start_rig, tmp_path, monkeypatch
+):
+    (tmp_path / "sitecustomize.py").write_text(ENDLESS_LULL)
+    monkeypatch.setenv("PYTHONPATH", str(tmp_path), prepend=os.pathsep)
+    rig: Rig = start_rig(3, stall_seconds=3600, repair_after_seconds=3600)
+    hold = held_in_the_last_round(rig)
+    first, *others = sorted(rig.config.nodes, key=rig.etcd.get(COORDINATOR).value["node"].__eq__)
+    rig.kill(first)
+    rig.until(lambda: rig.config.nodes[first].host in rig.etcd.get(PROGRESS + "night").value["lost"])
+    for node in others:
+        rig.kill(node)
+    rig.until(lambda: not rig.etcd.list(WORKERS))
+    hold.unlink()
+    last, record = rig.etcd.get(PROGRESS + "night"), rig.etcd.get(JOBS + "night")
+    rig.cluster.up(*others)
+    rig.until(lambda: rig.etcd.get(JOBS + "night") != record)  # A coordinator has taken it.
+
+    def has_its_worker() -> bool:
+        workers, progress = rig.etcd.txn(then=[Get(WORKERS + first), Get(last.key)]).reads
+        assert workers or progress == [last], "the job went on without it"
+        return bool(workers)
+
+    with rig.cluster.popen("up", rig.cluster.dir, f"--only={first}") as start:
+        rig.until(has_its_worker)
+        start.communicate()
+    rig.until(lambda: rig.client.jobs()[0]["state"] == "committed")
+
+
+@pytest.mark.parametrize(
+    ("has_racks", "silent", "waits"),
+    [
+        (False, [0], False),
+        (False, [0, 1], False),
+        (False, [0, 2], True),
+        (True, [0, 1, 2, 3], False),
+        (True, [0, 5], False),
+        (True, [0, 4], True),
+    ],
+)
+def test_a_takeover_waits_only_for_hosts_of_one_copyset_and_two_racks(tmp_path, has_racks, silent, waits):
+    hosts = (f"h{n}=127.0.0.{n + 1}" + (f"@r{n // 4}" if has_racks else "") for n in range(8))
+    assert cli.main(["init", str(tmp_path), "--host", *hosts]) == 0
+    config = Config.load(tmp_path)
+    nodes = [node.name for n in silent for node in config.nodes_on(f"h{n}")]
+    assert may_share_receipts(config, nodes) == waits
+
+
+def test_a_takeover_while_two_hosts_are_away_goes_on_only_once_one_is_back(start_rig, tmp_path, monkeypatch):
+    (tmp_path / "sitecustomize.py").write_text(ENDLESS_LULL + "    staffing._REJOIN_SECONDS = 0\n")
+    monkeypatch.setenv("PYTHONPATH", str(tmp_path), prepend=os.pathsep)
+    rig: Rig = start_rig(3, stall_seconds=3600, repair_after_seconds=3600)
+    hold = held_in_the_last_round(rig)
+    heir, *away = sorted(rig.config.nodes, key=rig.etcd.get(COORDINATOR).value["node"].__eq__)
+    for node in away:
+        rig.cluster.kill(node)
+    rig.until(lambda: not any(rig.etcd.get(WORKERS + node) for node in away))
+    hold.unlink()
+    (log,) = find_files(rig.cluster.dir / rig.config.nodes[heir].host / "logs", f"{heir}.worker.log")
+    rig.until(lambda: f"waiting for {' '.join(sorted(away))}" in log.read_text())
+    last = rig.etcd.get(PROGRESS + "night")
+
+    def is_one_back() -> bool:
+        progress, *workers = rig.etcd.txn(then=[Get(last.key), *(Get(WORKERS + node) for node in away)]).reads
+        assert any(workers) or progress == [last], "the job went on without them"
+        return any(workers)
+
+    with rig.cluster.popen("up", rig.cluster.dir, *(f"--only={node}" for node in away)) as start:
+        rig.until(is_one_back)
+        start.communicate()
+    rig.until(lambda: rig.client.jobs()[0]["state"] == "committed")
+
+
+def test_a_job_that_resumes_waits_for_receipts_that_it_shares_with_a_node_drained_since(start_rig):
+    rig: Rig = start_rig(3)
+    hold = held_in_the_last_round(rig)
+    rig.client.cancel("night")
+    hold.unlink()
+    heir, drained, other = sorted(rig.config.nodes, key=rig.etcd.get(COORDINATOR).value["node"].__ne__)
+    rig.kestrel("drain", drained)
+    for node in (drained, other):
+        rig.kill(node)
+    rig.until(lambda: not any(rig.etcd.get(WORKERS + node) for node in (drained, other)))
+    rig.kestrel(*RUN_WITHOUT_ROOM)
+    (log,) = find_files(rig.cluster.dir / rig.config.nodes[heir].host / "logs", f"{heir}.worker.log")
+    rig.until(lambda: f"waiting for {' '.join(sorted([drained, other]))}" in log.read_text())

@@ -1,5 +1,6 @@
 """A host that gets SIGTERM, or is drained, hands over before it leaves."""
 
+import math
 import os
 import signal
 import time
@@ -64,22 +65,35 @@ def run_until(rig, job: str, stage: str, *options: str):
 
 
 def report_of(rig, client, job: str, points) -> dict:
-    """The job must commit the right answer, with no task done twice."""
+    """The job must commit the right answer."""
     _, said = client.communicate(timeout=PATIENCE_SECONDS)
     assert client.returncode == 0, said
-    report, ends = rig.client.result(job).report, {}
-    for span in sorted(report["timeline"], key=lambda span: span["end"]):
-        task = tuple(span["task"].values())
-        # A second attempt may begin while the first one's receipt is on its way, but not after its node has left.
-        assert span["start"] <= ends.get(task, span["start"]) or span["start"] < left_at(report), span
-        if span["ending"] == "done":
-            ends.setdefault(task, span["end"])
+    report = rig.client.result(job).report
     assert report["digest"] == points.digest
     return report | {"said": said}
 
 
-def left_at(report: dict) -> float:
-    return min(fault["time"] for fault in report["faults"] if fault["what"] == "handed over and left")
+def assert_no_task_is_repeated(report: dict) -> None:
+    """From the moment at which a node has handed over and left."""
+    left, ends, repeats = time_of(report, "handed over and left"), {}, []
+    assert left < math.inf, report["faults"]
+    for span in sorted(report["timeline"], key=lambda span: span["end"]):
+        end = ends.get(task := tuple(span["task"].values()), math.inf)
+        # A second attempt may begin while the first one's receipt is on its way, and is cancelled when that arrives.
+        is_overtaken = end >= left and span["ending"] == "cancelled"
+        if span["start"] > end and span["start"] >= left and not is_overtaken:
+            repeats.append(span)
+        if span["ending"] == "done":
+            ends.setdefault(task, span["end"])
+    if repeats and min(span["start"] for span in repeats) >= time_of(report, "is too slow to wait for"):
+        pytest.skip(f"the machine is so starved that a slow node's state was rebuilt: {report['faults']}")
+    assert not repeats, f"{repeats[0]} after {report['faults']}"
+
+
+def time_of(report: dict, what: str) -> float:
+    """Rounded down to a millisecond, since the times of spans are rounded."""
+    times = [math.floor(1000 * fault["time"]) / 1000 for fault in report["faults"] if fault["what"] == what]
+    return min(times, default=math.inf)
 
 
 @pytest.mark.parametrize(
@@ -108,6 +122,7 @@ def test_a_host_that_has_handed_over_is_not_missed_by_the_running_job(rig, point
     report = report_of(rig, client, job, points)
     assert report["kinds"]["index"]["replicated_bytes"] > 0
     assert f"{node} handed over and left" in report["said"] and "lost" not in report["said"]
+    assert_no_task_is_repeated(report)
 
 
 def test_a_host_hands_over_its_last_copies(rig):

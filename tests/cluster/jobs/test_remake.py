@@ -129,6 +129,24 @@ def test_the_job_stays_committed_if_its_remake_is_cancelled_and_the_next_run_mak
     assert run(rig, "stopped").equals(rows)
 
 
+def test_a_remake_that_has_stopped_is_forgotten_once_the_result_can_be_read_again(rig):
+    rows = committed(rig, "needless")
+    listed = rig.listed(records.find(rig.etcd, "needless").folder)
+    saved = {(path := rig.path(nodes[0], name)): path.read_bytes() for name, nodes in listed.items()}
+    folder = lose_a_file(rig, "needless")
+    held = rig.arm("task.scores.start", "always hold")
+    rig.kestrel("run", "needless", "--job=needless", "--k=3", "--regions=3", "--scores", "--detach")
+    rig.client.cancel("needless@again")
+    held.unlink()
+    for path in (path for path in saved if not path.exists()):
+        (rig.folder / "returning").write_bytes(saved[path])
+        (rig.folder / "returning").rename(path)
+    rig.until(lambda: all(rig.listed(folder).values()))
+    assert run(rig, "needless").equals(rows)
+    assert [job["id"] for job in rig.client.jobs() if job["dataset"] == "needless"] == ["needless"]
+    assert not rig.etcd.get(keys.pin("needless", "needless@again"))
+
+
 def test_a_remake_that_waits_takes_the_priority_of_a_repeated_run(rig):
     committed(rig, "urgent")
     lose_a_file(rig, "urgent")

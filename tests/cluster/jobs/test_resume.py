@@ -1,5 +1,6 @@
 """A job that is stopped, or makes way for another, keeps what it has finished: for a time, and while there is room."""
 
+import contextlib
 import os
 import shutil
 import subprocess
@@ -7,7 +8,7 @@ import subprocess
 import numpy as np
 import pytest
 from kestrel import errors
-from kestrel.cluster.catalog import keys, records, suspension
+from kestrel.cluster.catalog import catalog, keys, records, suspension
 from kestrel.cluster.jobs import resumption
 from kestrel.cluster.jobs.disk_room import DiskRoom
 from kestrel.cluster.repair.eviction import KEPT_SECONDS_MAX
@@ -260,27 +261,129 @@ def test_a_job_starts_afresh_on_smaller_nodes_or_if_far_more_of_them_would_end_i
     assert not resumption.still_suits(spec, spec | {"worker_memory_bytes": 4}, 0.8)
 
 
-@pytest.mark.skipif(os.geteuid() != 0, reason="a small disk needs root, to mount it")
-def test_kept_files_give_way_when_a_disk_is_short(rig, tmp_path):
-    disk = rig.config.nodes["node2"].dir
-    rig.kill("node2")
+@contextlib.contextmanager
+def small_disk(rig, node: str, tmp_path):
+    """Yields what stores a result's file of a stopped job there, and then fills that disk."""
+    if os.geteuid() != 0:
+        pytest.skip("a small disk needs root, to mount it")
+    disk = rig.config.nodes[node].dir
+    rig.kill(node)
     shutil.copytree(disk, tmp_path / "saved")
     subprocess.run(["mount", "-t", "tmpfs", "-o", "size=128m", "tmpfs", disk], check=True)
+
+    def is_filled() -> bool:
+        """The node may write between the measuring and the filling."""
+        size = shutil.disk_usage(disk).free - (256 << 10)
+        return subprocess.call(["fallocate", "--length", str(size), disk / "filler"]) == 0
+
+    def fill(folder: str) -> str:
+        result = f"{folder}/finish-rows-09999.parquet"
+        rig.config.store_client().put((node, rig.config.nodes[node].endpoint), result, bytes(32 << 20))
+        rig.until(is_filled)
+        return result
+
     try:
         shutil.copytree(tmp_path / "saved", disk, dirs_exist_ok=True)
         rig.cluster.up()
-        folder = cancelled_at(rig, "bulky", "finish")
-        rig.wait_for_a_collection("node2")
-        assert rig.path("node2", folder).exists()
-
-        def fill() -> bool:
-            """The node may write between the measuring and the filling."""
-            size = shutil.disk_usage(disk).free - (256 << 10)
-            return subprocess.call(["fallocate", "--length", str(size), disk / "filler"]) == 0
-
-        rig.until(fill)
-        rig.until(lambda: folder not in rig.folders_on_disks())
-        (disk / "filler").unlink()
-        finish(rig, "bulky")
+        yield fill
     finally:
         subprocess.run(["umount", "--lazy", disk], check=True)
+
+
+@pytest.mark.parametrize("are_still_on", [False, True])
+def test_a_job_that_resumes_does_not_wait_for_nodes_that_were_retired_before_it(start_rig, are_still_on):
+    rig, retired = start_rig(4), ("node2", "node3")
+    for node in retired:
+        rig.kestrel("drain", node)
+        if not are_still_on:
+            rig.kill(node)
+    rig.client.ingest("cloud", cloud(40_000))
+    held_at(rig, "night", "finish", "--max-replication=1")
+    rig.client.cancel("night")
+    release(rig)
+    for node in retired if are_still_on else ():
+        rig.kill(node)
+    rig.kestrel("run", "cloud", "--job=night", *WORDS, "--max-replication=1")
+    logs = "".join(log.read_text() for log in find_files(rig.cluster.dir, "*/logs/*.worker.log"))
+    assert "is the coordinator" in logs and "may hold the only receipts" not in logs
+
+
+@pytest.mark.parametrize("hosts", [3, 4])
+def test_a_stopped_job_is_given_up_if_new_files_have_nowhere_else_to_go(start_rig, tmp_path, hosts):
+    """Two hosts have room, but they share a rack. A fourth is drained."""
+    rig = start_rig(hosts, hosts, "--racks=2")
+    alone, *mates = min(rig.config.racks.values(), key=len)
+    with small_disk(rig, node := rig.config.nodes_on(alone.name)[0].name, tmp_path) as fill:
+        for mate in mates:
+            rig.kestrel("drain", rig.config.nodes_on(mate.name)[0].name)
+        rig.client.ingest("cloud", rig.points(5000))
+        rig.calm = rig.client.run("cloud", "calm", **OPTIONS).report
+        folder = cancelled_at(rig, "bulky", "finish")
+        rig.wait_for_a_collection(node)
+        assert folder in rig.folders_on_disks()
+        fill(folder)
+        rig.until(lambda: folder not in rig.folders_on_disks())
+        finish(rig, "bulky")
+
+
+@pytest.mark.parametrize("drained", [0, 1])
+def test_one_drained_node_does_not_hide_the_room_of_its_host(start_rig, tmp_path, drained):
+    rig = start_rig(6, 3)
+    full, _, other = ([node.name for node in rig.config.nodes_on(host)] for host in rig.config.hosts)
+    with small_disk(rig, full[0], tmp_path) as fill:
+        rig.kestrel("drain", other[drained])
+        rig.client.ingest("cloud", rig.points(5000))
+        fill(folder := cancelled_at(rig, "bulky", "finish"))
+        for _ in range(3):
+            rig.wait_for_a_collection(full[0])
+        assert rig.etcd.get(keys.SUSPENDED + folder)
+
+
+def test_a_job_that_cannot_look_for_repeats_while_hosts_are_away_keeps_its_work(start_rig):
+    rig = start_rig(3, stall_seconds=8, repair_after_seconds=3600)
+    for batch in range(2):  # They share an id.
+        rig.client.ingest("cloud", rig.points(5000, 4999 * batch), batch=f"b{batch}")
+    folder = held_at(rig, "night", "finish", "--on-repeat=first")
+    rig.client.cancel("night")
+    release(rig)
+    holders = catalog.snapshot(rig.etcd, "cloud").shards[0].file.nodes
+    for node in holders:
+        rig.kill(node)
+    with pytest.raises(errors.JobFailedError, match="cannot be checked for repeats"):
+        rig.client.run("cloud", "night", on_repeat="first", **OPTIONS)
+    assert rig.etcd.get(keys.suspended(folder)) and rig.etcd.get(keys.writing(folder))
+    rig.cluster.up(*holders)
+    assert rig.client.run("cloud", "night", on_repeat="first", **OPTIONS).report["cpu_seconds_resumed"] > 0
+
+
+def test_so_does_one_that_finds_a_shard_lost(start_rig):
+    rig = start_rig(2)
+    rig.client.ingest("holed", rig.points(5000), batch="b0")
+    batch = rig.client.ingest("holed", rig.points(5000, 4999), batch="b1")
+    folder = held_at(rig, "night", "finish", "--on-repeat=first", dataset="holed")
+    rig.client.cancel("night")
+    release(rig)
+    for node in rig.config.nodes:
+        for name in rig.listed(batch.folder):
+            rig.path(node, name).unlink(missing_ok=True)
+    with pytest.raises(errors.JobFailedError):
+        rig.client.run("holed", "night", on_repeat="first", **OPTIONS)
+    assert rig.etcd.get(keys.suspended(folder))
+
+
+def test_kept_files_give_way_when_a_disk_is_short(rig, tmp_path):
+    def kept(suffix: str) -> set[str]:
+        return {name for name in rig.on_disk("node2") if name.startswith(folder) and name.endswith(suffix)}
+
+    with small_disk(rig, "node2", tmp_path) as fill:
+        folder = cancelled_at(rig, "bulky", "finish")
+        rig.wait_for_a_collection("node2")
+        assert kept(".arrow")
+        result = fill(folder)
+        rig.until(lambda: not kept(".arrow"))
+        rig.wait_for_a_collection("node2")
+        assert result in kept(".parquet"), "a job that resumes may commit such a file"
+        (rig.config.nodes["node2"].dir / "filler").unlink()
+        report = finish(rig, "bulky")
+        assert records.find(rig.etcd, "bulky").folder == folder
+        assert "resumed the job" in [fault["what"] for fault in report["faults"]]

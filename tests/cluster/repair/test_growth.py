@@ -3,6 +3,7 @@
 import random
 from dataclasses import replace
 
+import pytest
 from kestrel.cluster.host import copysets
 
 from tests.cluster.host.test_topology import file
@@ -12,6 +13,24 @@ def test_a_cluster_that_grows_from_five_hosts_to_twelve_forms_more_copysets(init
     cluster = init(5)
     cluster.kestrel("add-host", cluster.dir, *(f"host{number}=127.0.0.1" for number in range(5, 12)))
     assert sorted(map(cluster.config.copyset, cluster.config.hosts)) == [*"000000", *"111111"]
+
+
+@pytest.mark.parametrize("hosts", [3, 8])
+def test_add_host_names_no_copyset_that_the_order_of_the_file_gives(init, hosts):
+    cluster = init(hosts)
+    cluster.kestrel("add-host", cluster.dir, "added=127.0.0.1")
+    assert "added" in cluster.config.hosts and "copyset =" not in cluster.file.read_text()
+
+
+@pytest.mark.parametrize("racks", ["a" * 30, "abc" * 10, "aab" * 10])
+@pytest.mark.parametrize("founders", [3, 8, 11, 16])
+def test_an_added_host_moves_no_other_unless_all_then_name_their_copysets(racks, founders):
+    config = file(racks[:founders])
+    for size in range(founders + 1, len(racks)):
+        grown = replace(config, hosts=copysets.joined(config, file(racks[:size]).hosts | config.hosts))
+        has_moved = any(grown.copyset(host) != config.copyset(host) for host in config.hosts)
+        assert not has_moved or all(host.copyset for host in grown.hosts.values())
+        config = grown
 
 
 def test_no_copyset_is_split_off_into_one_rack():

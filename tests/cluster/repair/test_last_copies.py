@@ -2,12 +2,14 @@
 
 import itertools
 import os
+import re
 import signal
 
 import pytest
 from kestrel.cluster import membership
 from kestrel.cluster.catalog.copies import Overtaken
 from kestrel.cluster.disk import Disk
+from kestrel.cluster.host.supervisor import request_node
 from kestrel.cluster.processes import ProcessRegistry
 from kestrel.cluster.repair import drain
 from kestrel.cluster.repair.repair import Absences, Repair
@@ -66,6 +68,55 @@ def test_a_hand_over_outlasts_a_silence_of_etcd(stored):
         server.signal(signal.SIGCONT)
     assert leaving.wait(PATIENCE_SECONDS)
     assert rig.path(third, name).exists() and third in rig.listed()[name]
+
+
+def test_a_node_that_is_the_only_member_waits_for_one_that_is_joining(stored):
+    """So it is after a restore or a power cut. So far only that node's host answers."""
+    rig, name, first, second, third = stored
+    for node in (second, third):
+        rig.kill(node)
+    rig.until(lambda: membership.members(rig.etcd).keys() == {first})
+    log = ProcessRegistry(rig.config, rig.config.nodes[first].host).log_path(first)
+    waits, leaving = log.read_text().count(f"{first} waits for"), give_notice(rig, first)
+    rig.until(lambda: not leaving.alive or log.read_text().count(f"{first} waits for") > waits)
+    rig.cluster.up(third)
+    assert leaving.wait(PATIENCE_SECONDS) and rig.path(third, name).exists()
+
+
+def test_a_node_that_has_so_far_failed_to_join_still_hands_over(stored):
+    """So it is while the hosts boot after a power cut."""
+    rig, name, first, second, third = stored
+    for node in (first, second):
+        rig.kill(node)
+    registries = {node.name: ProcessRegistry(rig.config, node.host) for node in rig.config.nodes.values()}
+    servers, log = [each.find("etcd") for each in registries.values()], registries[first].log_path(first)
+
+    def tries() -> int:
+        return len(re.findall("cannot join yet|has joined", log.read_text()))
+
+    for server in servers:
+        server.signal(signal.SIGSTOP)
+    before = tries()
+    request_node(registries[first], first)
+    rig.until(lambda: tries() > before)
+    leaving, before = registries[first].find(first), tries()
+    leaving.signal(signal.SIGTERM, alone=True)
+    rig.until(lambda: not leaving.alive or tries() > before)
+    for server in servers:
+        server.signal(signal.SIGCONT)
+    assert leaving.wait(PATIENCE_SECONDS) and rig.path(third, name).exists()
+
+
+def test_a_host_passes_its_notice_on_to_a_node_that_is_still_starting(stored):
+    rig, name, first, second, third = stored
+    for node in (first, second):
+        rig.kill(node)
+    registry = ProcessRegistry(rig.config, rig.config.nodes[first].host)
+    rig.until(lambda: not registry.find(first))
+    request_node(registry, first)
+    rig.until(lambda: registry.find(first))
+    (supervisor := registry.find("supervisor")).signal(signal.SIGTERM, alone=True)
+    assert supervisor.wait(PATIENCE_SECONDS) and rig.path(third, name).exists()
 
 
 def test_nobody_relies_on_a_node_that_has_given_notice_since_they_looked(stored):

@@ -16,6 +16,8 @@ from kestrel.cluster.repair.repair import Absences, Repair
 from kestrel.cluster.restore import labels
 from kestrel.errors import DataLostError
 
+from tests.cluster.conftest import PATIENCE_SECONDS
+from tests.cluster.repair.test_last_copies import give_notice
 from tests.files import find_files
 
 POINTS = 500
@@ -197,3 +199,18 @@ def test_a_host_that_still_has_the_writers_label_of_a_result_is_given_the_file_t
     assert find_files(lost.parent, "label-*")
     lost.unlink()
     rig.until(lost.exists)
+
+
+@pytest.mark.parametrize("has_label", [True, False])
+def test_an_orphan_outlasts_notice_to_each_of_its_holders(start_rig, has_label):
+    orphaned = Orphaned(rig := start_rig(4, notice_seconds=3600, repair_after_seconds=3600), has_label)
+    assert orphaned.short() == 0
+    for _ in range(3):
+        leaving = min(orphaned.good_copies())
+        assert give_notice(rig, leaving).wait(PATIENCE_SECONDS)
+        rig.cluster.wipe(leaving)
+        assert orphaned.good_copies()
+    if has_label:
+        rig.cluster.up()
+        rig.kestrel("orphans", "adopt", "--all")
+        assert rig.client.run("cards", "night", 1).report["points"] == POINTS

@@ -63,6 +63,20 @@ def test_five_hosts_go_on_without_a_rack_of_two(start_rig):
     assert_reads_whole(rig, "night", points)
 
 
+def test_five_hosts_go_on_without_a_rack_of_two_that_has_no_member(start_rig):
+    """As when a cluster of three gains a rack."""
+    rig = start_rig(5, 5, "--racks=4", lease_seconds=4)
+    rig.client.ingest("cards", points := rig.points(2000))
+    rack = [host.name for host in max(rig.config.racks.values(), key=len)]
+    assert rack == ["host0", "host4"]
+    rig.kestrel("etcd", "replace", "host0", "host3")
+    wait_until_none_is_written_off(rig.cluster)
+    rig.until(lambda: len(rig.etcd.list(PLEDGED)) == 5)
+    destroy(rig.config, *rack)
+    rig.cluster.wait_for(lambda status: sum(node["state"] == "up" for node in status["nodes"]) == 3)
+    assert_reads_whole(rig, "night", points)
+
+
 def test_the_rack_of_the_coordinator_and_of_a_member_of_etcd_is_destroyed_in_a_job(start_rig):
     rig = start_rig(8, 8, "--racks=3", lease_seconds=4)
     config, points = rig.config, rig.points(40_000)

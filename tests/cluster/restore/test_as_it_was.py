@@ -178,3 +178,12 @@ def steps_for_early_orphans(rig, dataset: str, seconds: dict[str, int]) -> list[
 def test_the_orphans_of_an_earlier_release_go_by_their_times_unless_those_tie(story):
     steps = steps_for_early_orphans(story.rig, "early", {"c": 1, "a": 2, "b": 3, "d": 3})
     assert steps == [("c", False), ("a", False), ("b", True), ("d", True)]
+
+
+def test_they_wait_for_the_hosts_that_may_have_older_ones(story):
+    story.rig.etcd.put(keys.unheard("node9"), "host9")
+    try:
+        assert steps_for_early_orphans(story.rig, "waiting", {"b": 2}) == [("b", True)]
+    finally:
+        story.rig.etcd.put(keys.unheard("node9"), "")  # It is written off.
+    assert steps_for_early_orphans(story.rig, "waiting", {"a": 1}) == [("a", False), ("b", False)]

@@ -132,6 +132,12 @@ def test_copies_of_etcds_folders_put_back_by_hand_cost_no_file_and_no_worker(sta
     wait_for_orphans(rig, newer)
 
 
+def test_a_folder_is_no_name_for_a_backup(start_cluster, tmp_path):
+    (folder := tmp_path / "backups").mkdir()
+    reply = start_cluster(1).kestrel("backup", folder, check=False)
+    assert reply.returncode == 3 and "is a folder" in reply.stderr
+
+
 def test_another_clusters_backup_is_refused(start_rig, start_cluster, tmp_path):
     start_cluster(1).kestrel("backup", tmp_path / "backup")
     rig = start_rig(2)

@@ -21,16 +21,18 @@ from kestrel.core.parallel import in_parallel
 from kestrel.errors import JobFailedError, UnavailableError
 
 from tests.cluster.etcd.test_etcd_members import crash, start_hosts, wait_until_waiting
-from tests.cluster.restore.test_grown_cluster import with_added_hosts
 from tests.cluster.restore.test_replaced_catalog import (
     NEW,
     OLD,
     OUT_OF_REACH,
     TOO_FEW,
+    assert_that_a_restore_does_not_begin,
     batches,
     bring_back,
     ingest,
+    lose_in_turn,
     paused,
+    start_and_back_up,
     take_away,
     try_ingest,
     until,
@@ -156,20 +158,16 @@ def test_no_catalog_begins_on_a_host_that_was_set_back_to_before_it_wrote_off_th
     start_cluster, tmp_path
 ):
     """The members go on without both, as they must when hosts are lost in turn."""
-    cluster = start_cluster(5, lease_seconds=4)
-    wait_until_none_is_written_off(cluster)
-    cluster.kestrel("backup", tmp_path / "backup")
+    cluster = start_and_back_up(start_cluster, 5, tmp_path)
     note = (file := NoteFile(cluster.config, "host4")).read()
-    lose_in_turn(cluster)
+    write_off_in_turn(cluster)
     with paused(cluster, OLD):
         for host in NEW:
             (cluster.dir / f"{host}-away").rename(cluster.dir / host)
         file.write(note)
         start_hosts(cluster, *NEW)
         until(lambda: len(ask_hosts(cluster.config, NEW)) == 2)
-        cluster.kestrel("restore", tmp_path / "backup", "--name", NEW[0], "--without", *OLD)
-        wait_for_nodes_on(cluster, NEW)
-        assert try_ingest(cluster, tmp_path, TOO_FEW).returncode == 7
+        assert_that_a_restore_does_not_begin(cluster, tmp_path / "backup", tmp_path)
 
 
 def test_a_rack_of_two_that_was_only_cut_off_begins_no_catalog_beside_the_other_three(
@@ -181,11 +179,41 @@ def test_a_rack_of_two_that_was_only_cut_off_begins_no_catalog_beside_the_other_
     until(lambda: len(catalog.list(PLEDGED)) == 3)
     cluster.kestrel("backup", tmp_path / "backup")
     take_away(cluster, *others)
-    # Its file has two more hosts, so that the restore itself asks for no person's word.
-    grown = with_added_hosts(cluster, 5, 6)
-    grown.kestrel("restore", tmp_path / "backup", "--name", rack[0], "--without", *others)
+    cluster.kestrel("restore", tmp_path / "backup", "--name", rack[0], "--without", *others)
+    for host in others:  # So that only the pledge holds the catalog back.
+        catalog.put(LEFT_OUT + host, {"needs_a_person": False})
     wait_for_nodes_on(cluster, rack)
     assert try_ingest(cluster, tmp_path, TOO_FEW).returncode == 7
+
+
+def test_two_spares_that_share_a_rack_begin_no_catalog_beside_the_members(start_cluster, tmp_path):
+    cluster, rack = start_cluster(5, 5, "--racks=4", lease_seconds=4), ["host0", "host4"]
+    cluster.kestrel("etcd", "replace", "host0", "host3")
+    wait_until_none_is_written_off(cluster)
+    catalog, members = connect(cluster.config, patience=120).across_restores(), ["host1", "host2", "host3"]
+    until(lambda: len(catalog.list(PLEDGED)) == 5)
+    cluster.kestrel("backup", tmp_path / "backup")
+    take_away(cluster, *members)
+    cluster.kestrel("restore", tmp_path / "backup", "--name", rack[1], "--without", *members)
+    for host in members:  # So that only the pledges hold the catalog back.
+        catalog.put(LEFT_OUT + host, {"needs_a_person": False})
+    wait_for_nodes_on(cluster, rack)
+    until(lambda: all(map(catalog.get, (WRITTEN_OFF + host for host in rack))))
+    for _ in range(5):  # Each host looks twice a second whether it may begin.
+        assert TOO_FEW in cluster.kestrel("datasets", check=False).stderr
+    cluster.kestrel("etcd", "write-off", *members)
+    cluster.kestrel("datasets")
+
+
+def test_a_pledge_is_void_once_its_host_has_written_without_it(start_cluster, tmp_path):
+    """As a host does that has gone back to an earlier release."""
+    cluster, rack = start_cluster(5, lease_seconds=4), ["host0", "host3"]
+    wait_until_none_is_written_off(cluster)
+    catalog = connect(cluster.config, patience=120)
+    until(lambda: len(catalog.list(PLEDGED)) == 3)
+    take_away(cluster, *rack)
+    catalog.put(WRITTEN_OFF + rack[0], [])
+    assert try_ingest(cluster, tmp_path, OUT_OF_REACH).returncode == 7
 
 
 def test_a_client_that_reaches_no_nodes_second_port_goes_on_without_two_control_hosts(
@@ -215,11 +243,9 @@ def test_a_client_that_reaches_no_nodes_second_port_goes_on_without_two_control_
         assert [batch.name for batch in kestrel.connect(file).batches("d")] == ["first"]
 
 
-def lose_in_turn(cluster):
-    take_away(cluster, "host3")
+def write_off_in_turn(cluster):
+    lose_in_turn(cluster)
     catalog = connect(cluster.config, patience=120)
-    until(lambda: (entry := catalog.get(WRITTEN_OFF + "host4")) and entry.value == ["host3"])
-    take_away(cluster, "host4")
     until(lambda: all(catalog.get(WRITTEN_OFF + host).value == NEW for host in OLD))
 
 
@@ -227,7 +253,7 @@ def test_hosts_that_are_lost_restarted_and_given_new_disks_in_turn_stop_nothing(
     cluster = start_cluster(5, lease_seconds=4)
     wait_until_none_is_written_off(cluster)
     ingest(cluster, "first", 0)
-    lose_in_turn(cluster)
+    write_off_in_turn(cluster)
     crash(cluster, "host0")
     cluster.wipe("node4")
     start_hosts(cluster, "host0", "host4")
@@ -353,9 +379,8 @@ def test_a_new_word_does_not_speak_for_a_host_that_lost_the_restores_marker_whil
 
 def test_no_catalog_begins_on_a_host_that_has_gone_since_it_brought_its_note(start_cluster, tmp_path):
     """It may be back with the old catalog, on an empty disk. Of the others, host2 has restarted and is in no pair."""
-    cluster, away, restorers = start_cluster(5, lease_seconds=4), ["host0", "host1"], ["host2", *NEW]
-    wait_until_none_is_written_off(cluster)
-    cluster.kestrel("backup", tmp_path / "backup")
+    cluster = start_and_back_up(start_cluster, 5, tmp_path)
+    away, restorers = ["host0", "host1"], ["host2", *NEW]
     crash(cluster, *OLD)
     for node in ("node3", "node4"):  # So that too few have joined for it to begin yet.
         ProcessRegistry(cluster.config, node.replace("node", "host")).kill(node)

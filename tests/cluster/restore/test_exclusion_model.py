@@ -110,7 +110,8 @@ def has_split_by_two_restores(hosts: int) -> bool:
         for left_out in filter(exclusion.could_run_a_catalog, subsets(control)):
             taking_part = control - left_out
             known = [rosters[host] for host in taking_part & rosters.keys()]
-            if len(taking_part) >= 2 and not exclusion.needs_a_person(left_out, known, hosts):
+            waits = exclusion.is_small(hosts) and exclusion.needs_a_person(left_out, known)
+            if len(taking_part) >= 2 and not waits:
                 yield taking_part
 
     for members in ("ab", "abc"):
@@ -258,4 +259,5 @@ def test_what_stays_available_to_five_hosts_whose_members_have_pledged():
     assert exclusion.may_go_on({}, "ad", 3, 5, pledged="abc"), "a rack with a member and a spare is lost"
     assert exclusion.may_begin(dict.fromkeys("de", ""), 2, 5, "abc"), "all members are lost"
     assert exclusion.may_begin(dict.fromkeys("cde", ""), 3, 5, "abc"), "two are"
+    assert exclusion.may_begin(dict.fromkeys("bce", ""), 3, 5, "abc"), "the other three restore"
     assert not exclusion.pledges("de", "abc", 5) and not exclusion.pledges("abc", "cde", 5)

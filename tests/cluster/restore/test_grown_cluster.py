@@ -7,16 +7,18 @@ import pytest
 from kestrel.cluster.config import HOST_PORTS, NODE_PORTS
 from kestrel.cluster.etcd import connect
 from kestrel.cluster.host.layout import reserve_ports
-from kestrel.cluster.restore.write_offs import COUNTS_BY, NoteFile
+from kestrel.cluster.restore.write_offs import COUNTS_BY, LEFT_OUT, NoteFile
 
-from tests.cluster.etcd.test_etcd_members import crash, start_hosts
+from tests.cluster.etcd.test_etcd_members import crash, start_hosts, wait_until_waiting
 from tests.cluster.restore.test_replaced_catalog import (
     NEW,
     OLD,
     OUT_OF_REACH,
     TOO_FEW,
+    assert_that_a_restore_does_not_begin,
     ingest,
     paused,
+    start_and_back_up,
     take_away,
     try_ingest,
     until,
@@ -80,9 +82,7 @@ def test_hosts_with_the_old_file_begin_no_catalog_beside_one_that_can_go_on(clus
     wait_until_none_is_written_off(old)
     crash(new, *OLD)
     take_away(new, "host5")
-    old.kestrel("restore", old.dir / "before", "--name", NEW[0], "--without", *OLD)
-    wait_for_nodes_on(old, NEW)
-    assert try_ingest(old, tmp_path, TOO_FEW).returncode == 7
+    assert_that_a_restore_does_not_begin(old, old.dir / "before", tmp_path)
 
     start_hosts(new, "host5")
     old.wait_for(lambda status: not status["may_be_replaced"])
@@ -139,3 +139,37 @@ def test_a_restore_by_a_file_of_three_answers_nothing_before_a_node_has_joined(s
         take_away(new, *NEW)
     old.kestrel("restore", tmp_path / "backup", "--overwrite")
     assert old.kestrel("datasets", check=False).returncode == 7
+
+
+def test_a_longer_file_does_not_spare_a_restore_its_persons_word(start_cluster, tmp_path):
+    """The hosts that are left out may have been restored on, and three of six do not rule that out."""
+    old = start_and_back_up(start_cluster, 6, tmp_path)
+    take_away(old, *NEW, "host5")
+    with_added_hosts(old, 6).kestrel("restore", tmp_path / "backup", "--overwrite", "--without", *NEW)
+    wait_for_nodes_on(old, OLD)
+    catalog = connect(old.config, patience=120)
+    assert catalog.get(LEFT_OUT + NEW[0]).value["needs_a_person"]
+    assert try_ingest(old, tmp_path, TOO_FEW).returncode == 7
+    old.kestrel("etcd", "write-off", *NEW)
+    ingest(old, "restored", 0)
+
+
+def test_a_restore_among_three_hosts_does_not_speak_for_its_repeat_among_five(start_cluster, tmp_path):
+    """The two that were left out may still run the old catalog, which has never heard of the added hosts."""
+    old = start_cluster(3, lease_seconds=4)
+    old.kestrel("backup", tmp_path / "backup")
+    take_away(old, *OLD[1:])
+    old.kestrel("restore", tmp_path / "backup", "--without", *OLD[1:])
+    new, present = with_added_hosts(old, 3, 4), [OLD[0], *NEW]
+    crash(old, OLD[0])
+    start_hosts(new, *present)
+    try:
+        wait_until_waiting(new, OLD[:1], "kestrel etcd vouch")
+        until(lambda: not new.kestrel("etcd", "vouch", OLD[0], check=False).returncode)
+        until(lambda: not new.kestrel("etcd", "add", NEW[0], check=False).returncode)
+        new.kestrel("restore", tmp_path / "backup", "--overwrite", "--without", *OLD[1:])
+        wait_for_nodes_on(new, present)
+        assert connect(new.config, patience=120).get(LEFT_OUT + OLD[1]).value["needs_a_person"]
+        assert try_ingest(new, tmp_path, TOO_FEW).returncode == 7
+    finally:
+        crash(new, *present)

@@ -7,6 +7,7 @@ from pathlib import Path
 
 import pytest
 from kestrel.cluster.catalog import format, keys
+from kestrel.cluster.config import CATALOG_ID_FILE
 from kestrel.cluster.etcd import Delete
 
 from tests.cluster.conftest import Rig
@@ -34,6 +35,11 @@ class OwnEtcd:
         self.stop()
         self._restores += 1
         assert self._ctl("snapshot", "restore", self._folder / "snapshot", *self._member(), *options)
+        self._start()
+
+    def begin_anew(self) -> None:
+        self.stop()
+        self._restores += 1
         self._start()
 
     def stop(self) -> None:
@@ -185,3 +191,29 @@ def test_a_restore_that_undoes_only_a_cancellation_is_noticed(own, start_cluster
     rig.cluster.up()
     rig.until(lambda: rig.client.jobs()[0]["state"] not in ("queued", "running"))
     assert rig.client.jobs()[0]["state"] == "failed"
+
+
+def test_a_batch_of_an_etcd_that_was_begun_anew_follows_the_backups(own, start_cluster, tmp_path):
+    def join_whatever_there_is() -> None:
+        for node in rig.config.nodes.values():
+            for name in (CATALOG_ID_FILE, *forgotten):
+                (node.dir / name).unlink(missing_ok=True)
+        rig.cluster.up()
+
+    rig = start(own, start_cluster, tmp_path, 2)
+    for number in range(500):  # So that the new catalog does not soon reach these revisions.
+        rig.etcd.put("test", number)
+    rig.client.ingest("cards", rig.points(20), batch="a")
+    own.save()
+    rig.cluster.down()
+    own.begin_anew()
+    forgotten = ["last-sealed", "last-removal"]  # As on new disks.
+    join_whatever_there_is()
+    folder = rig.client.ingest("cards", rig.points(20, 20), batch="b").folder
+    rig.until(lambda: all(has_noted(rig, node, folder) for node in rig.config.nodes))
+    rig.cluster.down()
+    own.restore()
+    forgotten.clear()
+    join_whatever_there_is()
+    rig.kestrel("orphans", "adopt", "--all")
+    assert [batch.name for batch in rig.client.batches("cards")] == ["a", "b"]

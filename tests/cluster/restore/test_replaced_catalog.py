@@ -172,11 +172,25 @@ def test_after_a_power_cut_a_dead_spare_host_holds_up_the_members_until_a_person
     assert batches(cluster) == ["after", "before"]
 
 
+def start_and_back_up(start_cluster, hosts: int, tmp_path):
+    cluster = start_cluster(hosts, lease_seconds=4)
+    wait_until_none_is_written_off(cluster)
+    cluster.kestrel("backup", tmp_path / "backup")
+    return cluster
+
+
 def take_away(cluster, *hosts):
     """Switches them off, and moves their folders out of sight, as those of another machine would be."""
     crash(cluster, *hosts)
     for host in hosts:
         (cluster.dir / host).rename(cluster.dir / f"{host}-away")
+
+
+def lose_in_turn(cluster):
+    take_away(cluster, "host3")
+    catalog = connect(cluster.config, patience=120)
+    until(lambda: (entry := catalog.get(WRITTEN_OFF + "host4")) and entry.value == ["host3"])
+    take_away(cluster, "host4")
 
 
 def bring_back(cluster, *hosts):
@@ -200,6 +214,13 @@ def try_ingest(cluster, tmp_path, refusal):
 
     until(has_verdict)
     return replies[-1]
+
+
+def assert_that_a_restore_does_not_begin(cluster, backup, tmp_path):
+    """It is made on `NEW`, without `OLD`."""
+    cluster.kestrel("restore", backup, "--name", NEW[0], "--without", *OLD)
+    wait_for_nodes_on(cluster, NEW)
+    assert try_ingest(cluster, tmp_path, TOO_FEW).returncode == 7
 
 
 def wake_members_that_were_only_cut_off(cluster, tmp_path):
@@ -250,13 +271,9 @@ def test_old_members_that_were_cut_off_with_most_hosts_acknowledge_nothing(
 def test_of_seven_hosts_the_five_go_on_and_a_catalog_restored_on_the_other_two_does_not_begin(
     start_cluster, tmp_path
 ):
-    cluster, most = start_cluster(7, lease_seconds=4), [*OLD, "host5", "host6"]
-    wait_until_none_is_written_off(cluster)
-    cluster.kestrel("backup", tmp_path / "backup")
+    cluster, most = start_and_back_up(start_cluster, 7, tmp_path), [*OLD, "host5", "host6"]
     with paused(cluster, most):
-        cluster.kestrel("restore", tmp_path / "backup", "--name", NEW[0], "--without", *OLD)
-        wait_for_nodes_on(cluster, NEW)
-        assert try_ingest(cluster, tmp_path, TOO_FEW).returncode == 7
+        assert_that_a_restore_does_not_begin(cluster, tmp_path / "backup", tmp_path)
         take_away(cluster, *NEW)
     cluster.env["XDG_STATE_HOME"] = str(tmp_path / "newcomer")
     wait_for_nodes_on(cluster, most)
@@ -266,22 +283,15 @@ def test_of_seven_hosts_the_five_go_on_and_a_catalog_restored_on_the_other_two_d
 def test_control_hosts_can_be_lost_one_after_another_and_a_restore_on_them_then_needs_a_persons_word(
     start_cluster, tmp_path
 ):
-    cluster = start_cluster(5, lease_seconds=4)
-    wait_until_none_is_written_off(cluster)
-    cluster.kestrel("backup", tmp_path / "backup")
-    take_away(cluster, "host3")
-    catalog = connect(cluster.config, patience=120)
-    until(lambda: (entry := catalog.get(WRITTEN_OFF + "host4")) and entry.value == ["host3"])
-    take_away(cluster, "host4")
+    cluster = start_and_back_up(start_cluster, 5, tmp_path)
+    lose_in_turn(cluster)
     wait_for_nodes_on(cluster, OLD)
     assert try_ingest(cluster, tmp_path, OUT_OF_REACH).returncode == 0
 
     crash(cluster, *OLD)
     bring_back(cluster, *NEW)
     until(lambda: len(ask_hosts(cluster.config, NEW)) == 2)
-    cluster.kestrel("restore", tmp_path / "backup", "--name", NEW[0], "--without", *OLD)
-    wait_for_nodes_on(cluster, NEW)
-    assert try_ingest(cluster, tmp_path, TOO_FEW).returncode == 7
+    assert_that_a_restore_does_not_begin(cluster, tmp_path / "backup", tmp_path)
     assert cluster.kestrel("etcd", "write-off", *OLD, "host4", check=False).returncode == 4
     cluster.kestrel("etcd", "write-off", *OLD)
     assert try_ingest(cluster, tmp_path, TOO_FEW).returncode == 0

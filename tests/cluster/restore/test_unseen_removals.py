@@ -4,6 +4,7 @@ import itertools
 from dataclasses import replace
 
 from kestrel.cluster.catalog import keys
+from kestrel.cluster.restore import twins
 from kestrel.cluster.restore.removals import Removals
 
 from tests.cluster.restore.test_across_a_restore import restore
@@ -41,12 +42,35 @@ def test_a_removal_that_no_holder_saw_is_not_undone_unasked(start_rig):
     everywhere(f"removed/{result}", 0)
 
 
+def test_nor_is_the_discard_of_an_orphan_and_a_dead_twin_stands_for_none(start_rig):
+    rig = start_rig(3, repair_after_seconds=1000)
+    rig.kestrel("drain", "node2")
+    rig.kestrel("backup", rig.folder / "backup")
+    unwanted, wanted = (
+        rig.client.ingest(name, rig.points(100), batch="b").folder for name in ("bad", "good")
+    )
+    restore(rig, nodes=0)
+    rig.until(lambda: not rig.etcd.list(keys.UNHEARD))
+    rig.client.ingest("good", rig.points(100), batch="b")
+    rig.kill("node0"), rig.kill("node1")
+
+    rig.client.drop("good", "b")
+    assert not twins.was_dropped(rig.etcd, "good", wanted)
+    rig.kestrel("orphans", "discard", unwanted, "--last-copy")
+    rig.until((rig.config.nodes["node2"].dir / "removed" / unwanted).exists)
+    restore(rig, nodes=0)
+    rig.cluster.up()
+    rig.until(lambda: not rig.etcd.list(keys.UNHEARD))
+    assert f"Left {unwanted}" in rig.kestrel("orphans", "adopt", "--all").stdout
+    assert [dataset.name for dataset in rig.client.datasets()] == ["good"]
+
+
 def test_a_note_that_the_disk_refused_is_written_later(start_rig, tmp_path):
     rig = start_rig(1)
-    removals = Removals(rig.etcd, replace(rig.config.nodes["node0"], dir=tmp_path))
+    removals = Removals(rig.etcd, node := replace(rig.config.nodes["node0"], dir=tmp_path))
     (obstacle := tmp_path / "removed").touch()
     removals.note("deleted", "adopted")
     removals.forget(["adopted"])
     obstacle.unlink()
-    removals.note_drops(set())
+    Removals(rig.etcd, node).note_drops(set())  # The node has joined again meanwhile.
     assert [path.name for path in find_files(tmp_path, "removed/*")] == ["deleted"]

@@ -107,7 +107,9 @@ def test_rows_without_ids_in_another_order_are_not_added_twice(rig):
         with pytest.raises(errors.ConflictError, match=f"already batch {first.name} .* in another order"):
             rig.client.ingest("shuffled", table[::-1], batch=name)
     assert rig.client.ingest("shuffled", table).folder == first.folder
-    rig.client.ingest("shuffled", table[1:])
+    with pytest.raises(errors.ConflictError, match=f"already batch {first.name} .* in part"):
+        rig.client.ingest("shuffled", table[1:])
+    rig.client.ingest("shuffled", rig.points(2999, 1).drop_columns("id"))
     assert len(rig.client.batches("shuffled")) == 2
 
 

@@ -4,6 +4,7 @@ import kestrel
 import numpy as np
 import pandas as pd
 import pytest
+from deltalake import write_deltalake
 from kestrel import cli
 from kestrel.errors import InputError, WrongResultError
 
@@ -71,3 +72,43 @@ def test_an_earlier_releases_jobs_are_compared_by_their_keys(rig):
         del results[-1].report["key"]
         rig.client.drop("keyed", "day")
     assert results[1].outliers(new_since=results[0])["txn"].to_pylist() == ["a"]
+
+
+@pytest.mark.parametrize("is_replayed", [False, True])
+def test_a_repeat_across_two_paths_of_one_batch_is_allowed_for(rig, tmp_path, is_replayed):
+    """With `is_replayed`, the later batch also repeats an id of that one."""
+    name, out = f"two-paths-{is_replayed}", str(tmp_path / "out")
+    feeds = [str(tmp_path / f"{part}.parquet") for part in "abc"]
+    for at, first_id in enumerate([0, 29, 58 if is_replayed else 100]):
+        vectors = np.random.default_rng(at).random((30, 2), np.float32)
+        pd.DataFrame({"id": first_id + np.arange(30), "vector": list(vectors)}).to_parquet(feeds[at])
+    with pytest.warns(match="1 bad row"):
+        rig.client.ingest(name, feeds[:2], reject_to=tmp_path / "bad.csv")
+    rig.client.ingest(name, feeds[2])
+    rig.kestrel("run", name, "--job", name, "--scores", "--on-repeat=first")
+    rig.client.result(name).export(out)
+    assert cli.main(["verify", *feeds, out]) == 0
+    if not is_replayed:
+        late = np.ones((1, 2), np.float32)
+        assert kestrel.score(out, late, points=feeds) == rig.client.result(name).score(late)
+
+
+@pytest.mark.parametrize("form", ["delta", "glob"])
+@pytest.mark.parametrize("value", [0, np.nan], ids=["clean", "bad row"])
+def test_a_table_or_a_glob_of_several_files_is_one_feed(rig, tmp_path, form, value):
+    name, out, feeds = f"several-{form}-{value}", str(tmp_path / "out"), []
+    for day in range(2):
+        rows = pd.DataFrame(np.random.default_rng(day).random((40, 2), np.float32), columns=["x", "y"])
+        rows = rows.assign(id=[f"{day}-{row}" for row in range(40)], shop=["a", "b"] * 20)
+        rows.loc[7, "x"], folder = value, tmp_path / str(day)
+        if form == "delta":
+            write_deltalake(folder, rows, partition_by="shop")
+        else:
+            rows.to_parquet(folder, partition_cols="shop", index=False)
+        feeds.append(str(folder) if form == "delta" else f"{folder}/shop=*")
+        options = "--vector-column=x,y", "--keep=shop", "--reject-to", tmp_path / "bad.csv"
+        rig.kestrel("ingest", name, feeds[-1], *options)
+    (result := rig.client.run(name, name, scores=True)).export(out)
+    assert cli.main(["verify", *feeds, out, "--vector-column=x,y"]) == 0
+    late = np.ones((1, 2), np.float32)
+    assert kestrel.score(out, late, points=feeds, vector_column="x,y") == result.score(late)

@@ -85,3 +85,10 @@ def test_kept_values_of_a_rejected_row_stay_text_under_their_own_names(rig, tmp_
         rig.client.ingest("formula", feed, keep="_row", reject_to=tmp_path / "bad.csv")
     (row,) = csv.DictReader((tmp_path / "bad.csv").read_text().splitlines())
     assert (row["__row"], row["_row"]) == ("2", "'=SUM(A1)")
+
+
+@pytest.mark.parametrize("path", ["s3://bucket/bad.csv", "absent/bad.csv"])
+def test_rejects_need_a_local_folder(rig, tmp_path, monkeypatch, path):
+    monkeypatch.chdir(tmp_path)
+    with pytest.raises(InputError, match="a local folder"):
+        rig.client.ingest("nowhere", write_csv(tmp_path / "feed.csv", 30, "4,0,0"), reject_to=path)

@@ -185,3 +185,10 @@ def test_a_failed_output_spares_another_writer_of_the_same_result(bucket, other_
             other.close()
         raise KeyboardInterrupt
     assert committed(bucket, f"{name}/") == [b"a"]
+
+
+def test_an_empty_object_does_not_hide_the_folder_of_its_name(rig, bucket):
+    bucket.upload_file(rig.parquet(100), "marked/points.parquet")
+    bucket.put_object(Key="marked", Body=b"")
+    for url in ("s3://bank/marked", "s3://bank/marked/"):
+        assert len(kestrel.knn(url, 3).ids) == 100

@@ -309,9 +309,12 @@ impl Planner<'_> {
         }
         let [sketch, direct] = forecast(spec, self.density, &draft, self.cancelled);
         let direct_replication = direct.forecast.replication;
+        // Sketches are slower, so without racks they are taken only if they do make room for a lost host.
+        let has_room =
+            is_lean(spec, &direct, 1.0) || spec.rack_workers_max == 0 && !is_lean(spec, &sketch, 1.0);
         let is_direct = direct_replication <= direct_budget(spec)
             && fits_disk(spec, &direct)
-            && (spec.rack_workers_max == 0 || is_lean(spec, &direct, 1.0))
+            && has_room
             && spec.max_replication.is_none_or(|limit| direct_replication + worst_error(&direct) <= limit)
             && direct.forecast.seconds <= sketch.forecast.seconds;
         let outlook = if is_direct { direct } else { sketch };

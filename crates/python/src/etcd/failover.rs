@@ -394,10 +394,11 @@ impl Members {
                 // That shows more than a probe would, so a client that only watches needs none.
                 let mut current = self.current.lock().unwrap();
                 if let Some(header) = reply.as_ref().ok().and_then(|reply| reply.header())
-                    && current.0 == (Route { member, term: header.raft_term() })
+                    && current.0.member == member
+                    && current.0.term <= header.raft_term()
                     && header.cluster_id() == self.cluster_id.load(Ordering::Relaxed)
                 {
-                    current.1 = Some(Instant::now());
+                    *current = (Route { member, term: header.raft_term() }, Some(Instant::now()));
                 }
             }
             Ok((route, _)) = select_ok(rivals) => {
@@ -464,6 +465,15 @@ impl Members {
         });
         let found = select_ok(probes).await.map(|(route, _)| route);
         found.map_err(|()| verdict(&failures.lock().unwrap()))
+    }
+
+    /// Takes note of the term in which a request by `route` was answered. Answers keep a route fresh, so a busy client
+    /// sends no probe that would tell it of an election, and a request that died with the old leader would time out.
+    pub fn note_term(&self, route: Route, term: u64) {
+        let current = &mut self.current.lock().unwrap().0;
+        if *current == route {
+            current.term = term.max(route.term);
+        }
     }
 
     /// Resolves once a request sent by `route` is no longer worth waiting for.

@@ -186,13 +186,15 @@ impl EtcdClient {
         operations.extend(all(then, operation)?);
         let txn = Txn::new().when(all(when, comparison)?);
         let txn = txn.and_then(operations).or_else(all(otherwise, operation)?);
-        let reply = self.send(py, |client| async move {
+        let members = self.connections(py);
+        let ask = members.send(FRESH, |client, _| async move {
             match client.kv_client().max_decoding_message_size(REPLY_BYTES_MAX).txn(txn).await {
                 Err(Error::GRpcStatus(status)) if has_vetoes && status.code() == Code::NotFound => Ok(None),
                 reply => reply.map(Some),
             }
-        })?;
-        let Some(reply) = reply else { return Ok((false, 0, 0, Vec::new())) };
+        });
+        let (Some(reply), route) = block_on(py, ask)? else { return Ok((false, 0, 0, Vec::new())) };
+        members.note_term(route, reply.header().map_or(0, |header| header.raft_term()));
         let mut counts = if reply.succeeded() { counts_then } else { counts_otherwise }.into_iter();
         let reads = reply.op_responses().into_iter().filter_map(|response| match response {
             TxnOpResponse::Get(found) => Some(match counts.next() {

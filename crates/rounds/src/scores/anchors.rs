@@ -1,7 +1,8 @@
 //! Making one group of a bot that repeats several vectors.
 //!
 //! A vector with more than k copies lists only those, so lists alone cut such a bot into many *linked sets*. Sets are
-//! merged if their *anchors*, the vectors of their lowest ids, are as near as near-duplicates are.
+//! merged if their *anchors* are as near as near-duplicates are. A set's anchor is its densest point that is far denser
+//! than all its lower ids. That is the lowest id of a vector that the bot repeats, and not of a stray point beside it.
 //!
 //! The scoring stages have no vectors, and the tasks that store rows do not yet know which points are near-duplicates. So
 //! these keep the vector of every point that they cannot rule out as an anchor. How many they keep depends on the plan,
@@ -11,18 +12,19 @@ use std::sync::Mutex;
 
 use kestrel_search::Points;
 use kestrel_task::messages::{OwnKDistances, PossibleAnchors};
-use kestrel_task::{Anchor, DuplicateGroup, Result, Spool};
+use kestrel_task::{Anchor, DenseMember, DuplicateGroup, Result, Spool};
 use rustc_hash::FxHashMap;
 
 use super::duplicates::{Components, Parts};
+use super::exchange::rounded;
 use super::in_metric;
 use crate::Context;
 use crate::rows::Group;
 
-/// A set's lowest id is its anchor only if it would be a near-duplicate with this many times its k-distance.
+/// With this many times its k-distance, an anchor would still be a near-duplicate, and denser than its set's lower ids.
 const MARGIN: f32 = 3.0;
 /// A walk from a point follows the lists of points whose k-distances are at most this many times its own. A listed point's
-/// k-distance is at most twice the list's, so with under half of [`MARGIN`], all that a walk from an anchor meets is in its set.
+/// k-distance is at most twice the list's, so with under half of [`MARGIN`], a walk from an anchor meets only higher ids of its set.
 const WALK_RATIO: f32 = 1.4;
 /// A walk gives up after so many lists.
 const WALK_LISTS_MAX: usize = 1024;
@@ -99,7 +101,23 @@ impl<'a> Anchors<'a> {
     }
 }
 
-/// Gives each part the vector of its lowest id, if that was kept and lies deep enough among near-duplicates.
+/// Adds a member to the dense ones of its part or set, unless a lower id is as dense. The order of the calls does not matter.
+fn add_dense(members: &mut Vec<DenseMember>, new: DenseMember) {
+    let (place, own) = (members.partition_point(|member| member.id < new.id), rounded(new.k_distance));
+    if members[..place].last().is_none_or(|lower| rounded(lower.k_distance) > own) {
+        let outdone = members[place..].partition_point(|higher| rounded(higher.k_distance) >= own);
+        members.reserve_exact(usize::from(outdone == 0));
+        members.splice(place..place + outdone, [new]);
+    }
+}
+
+/// Whether every lower id has over [`MARGIN`] times the k-distance of this dense member, so that no walk from it meets one.
+fn stands_out(context: Context, members: &[DenseMember], place: usize) -> bool {
+    let met_max = rounded(in_metric(context, MARGIN) * members[place].k_distance);
+    members[..place].last().is_none_or(|lower| rounded(lower.k_distance) > met_max)
+}
+
+/// Gives each part its dense members, with the vectors of those that may be the anchor of its set.
 pub fn attach(
     context: Context,
     parts: &mut Parts,
@@ -107,38 +125,62 @@ pub fn attach(
     is_member: impl Fn(f32) -> bool,
     reach: f32,
 ) {
-    let margin = in_metric(context, MARGIN);
+    if context.spec.list_length() < K_MIN {
+        return;
+    }
     for ((&id, &k_distance), &part) in own.ids.iter().zip(&own.k_distances).zip(&parts.part_of) {
-        if let Some(part) = parts.parts.get_mut(part as usize).filter(|part| part.id == id)
-            && is_member(margin * k_distance)
-            && let Ok(place) = own.anchors.binary_search_by_key(&id, |anchor| anchor.0)
-        {
-            part.anchor = Some(Box::new(Anchor { vector: own.anchors[place].1.clone(), reach }));
+        if let Some(part) = parts.parts.get_mut(part as usize) {
+            add_dense(&mut part.dense_members, DenseMember { id, k_distance, anchor: None });
+        }
+    }
+    for members in parts.parts.iter_mut().map(|part| &mut part.dense_members) {
+        for place in 0..members.len() {
+            if stands_out(context, members, place)
+                && is_member(in_metric(context, MARGIN) * members[place].k_distance)
+                && let Ok(kept) = own.anchors.binary_search_by_key(&members[place].id, |anchor| anchor.0)
+            {
+                members[place].anchor = Some(Box::new(Anchor { vector: own.anchors[kept].1.clone(), reach }));
+            }
         }
     }
 }
 
-/// The groups that these linked `sets` make, each with the ids of its sets. `anchors` may have those of other ids too.
+/// The anchor of each of these linked `sets`, which are in the order of their ids.
+fn anchors_of(
+    context: Context,
+    sets: &[DuplicateGroup],
+    mut dense_members: Spool<(u64, DenseMember)>,
+) -> Result<Vec<Option<Box<Anchor>>>> {
+    let mut by_set = vec![Vec::new(); sets.len()];
+    dense_members.drain(|(id, member), _| {
+        if let Ok(place) = sets.binary_search_by_key(&id, |set| set.id)
+            && DuplicateGroup::may_merge(sets[place].points, context.spec)
+        {
+            add_dense(&mut by_set[place], member);
+        }
+        Ok(())
+    })?;
+    let densest = |mut members: Vec<DenseMember>| {
+        let place = (0..members.len()).rfind(|&place| stands_out(context, &members, place))?;
+        members.swap_remove(place).anchor
+    };
+    Ok(by_set.into_iter().map(densest).collect())
+}
+
+/// The groups that these linked `sets` make, each with the ids of its sets. `dense_members` may have those of other sets too.
 pub fn merge(
     context: Context,
     mut sets: Vec<DuplicateGroup>,
-    mut anchors: Spool<(u64, Anchor)>,
+    dense_members: Spool<(u64, DenseMember)>,
 ) -> Result<Vec<(DuplicateGroup, Vec<u64>)>> {
     let (dim, metric) = (context.spec.dim, context.spec.metric);
     sets.sort_unstable_by_key(|set| set.id);
     let (mut vectors, mut reach) = (vec![Vec::new(); sets.len()], 0.0);
-    anchors.drain(|(id, anchor), _| {
-        let place = sets.binary_search_by_key(&id, |set| set.id).ok();
-        if let Some(place) =
-            place.filter(|&place| DuplicateGroup::may_merge(sets[place].points, context.spec))
-        {
-            let value = |axis: usize| {
-                anchor.vector[axis..].iter().step_by(dim).map(|&part| f64::from(part)).sum::<f64>()
-            };
-            (vectors[place], reach) = ((0..dim).map(value).collect(), anchor.reach);
+    for (vector, anchor) in vectors.iter_mut().zip(anchors_of(context, &sets, dense_members)?) {
+        if let Some(anchor) = anchor {
+            (*vector, reach) = (anchor.coordinates(dim), anchor.reach);
         }
-        Ok(())
-    })?;
+    }
     let distance = |a: usize, b: usize, axes: usize| {
         metric.distance(vectors[a][..axes].iter().zip(&vectors[b]).map(|(a, b)| (a - b) * (a - b)).sum())
     };

@@ -49,7 +49,7 @@ pub fn ask(context: Context) -> Result<TaskOutput> {
         if scoring(context) != Scoring::Combined && k_distances.contains(&f32::INFINITY) {
             return Err(out_of_range("the distance from some point to its neighbours"));
         }
-        // The combined score is a rank, and such points share the first. A ratio of infinities would have none.
+        // Under the combined score, such a distance counts as the largest float. A ratio of infinities has no rank.
         k_distances.iter_mut().for_each(|distance| *distance = distance.min(f32::MAX));
         let mut ids = group.file.ids(group.number).map_err(damaged)?;
         context.spec.id_flip().apply(&mut ids);
@@ -66,7 +66,8 @@ pub fn ask(context: Context) -> Result<TaskOutput> {
     let requests = wanted.iter().map(|wanted| (wanted.owner, request(&wanted.hashes, bits)));
     FINGERPRINTS.write(context.files, requests)?;
     NUMBERING.write(context.files, [(0, numbering)])?;
-    K_DISTANCE_COUNTS.write(context.files, [(0, histogram(&own.k_distances))])?;
+    K_DISTANCE_COUNTS
+        .write(context.files, [(0, histogram(own.k_distances.iter().map(|value| value.to_bits())))])?;
     OWN_K_DISTANCES.write(context.files, [(0, own)])?;
     Ok(TaskOutput::default())
 }

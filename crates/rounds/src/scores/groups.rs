@@ -8,7 +8,7 @@ use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
 use kestrel_task::messages::GROUP_PARTS;
-use kestrel_task::{Anchor, DuplicateGroup, DuplicatePart, Result, Spool};
+use kestrel_task::{DenseMember, DuplicateGroup, DuplicatePart, Result, Spool};
 use rustc_hash::FxHashMap;
 
 use super::anchors::merge;
@@ -36,15 +36,15 @@ pub fn send_parts(context: Context, parts: Vec<DuplicatePart>, points: usize) ->
     let (mut blocks, mut room) = (Vec::<Vec<DuplicatePart>>::new(), 0usize);
     for mut part in DuplicatePart::worth_passing_on(parts, context.spec) {
         if part.joins.is_empty() && !DuplicateGroup::may_merge(part.points, context.spec) {
-            part.anchor = None;
+            part.dense_members.clear();
         }
         // The joins that do not fit in one block go as further parts of that id, which have no points.
         let further = part.joins.split_off(part.joins.len().min(ids_max - 1));
         let id = part.id;
         let piece = |joins: &[u64]| DuplicatePart { joins: joins.to_vec(), ..DuplicatePart::new(id, 0) };
         for piece in std::iter::once(part).chain(further.chunks(ids_max - 1).map(piece)) {
-            let ids =
-                1 + piece.joins.len() + piece.anchor.as_ref().map_or(0, |anchor| anchor.vector.len() / 2);
+            let size = |member: &DenseMember| 2 + member.anchor.as_ref().map_or(0, |at| at.vector.len() / 2);
+            let ids = 1 + piece.joins.len() + piece.dense_members.iter().map(size).sum::<usize>();
             if room < ids {
                 blocks.push(Vec::new());
                 room = ids_max;
@@ -61,9 +61,9 @@ pub type Memberships = BTreeMap<u32, Vec<(u64, u8)>>;
 
 /// Joins all segments' parts, and returns the largest groups of more than k points, largest first, and then by id.
 pub fn largest_groups(context: Context) -> Result<(Vec<DuplicateGroup>, Memberships)> {
-    let (mut parts, mut joins, anchors) = receive_parts(context)?;
+    let (mut parts, mut joins, mut dense_members) = receive_parts(context)?;
     while !joins.is_empty() {
-        rename_some(&mut parts, &mut joins, entries_max(context))?;
+        rename_some(&mut parts, &mut dense_members, &mut joins, entries_max(context))?;
     }
     let (mut largest, mut added) = (Vec::new(), Parts::new(context.files, batch_items(context)));
     while !parts.is_empty() {
@@ -75,7 +75,7 @@ pub fn largest_groups(context: Context) -> Result<(Vec<DuplicateGroup>, Membersh
         }
     }
     keep_contenders(context, &mut largest);
-    let mut merged = merge(context, largest, anchors)?;
+    let mut merged = merge(context, largest, dense_members)?;
     merged.sort_unstable_by_key(|(group, _)| (Reverse(group.points), group.id));
     let (largest, sets): (Vec<_>, Vec<_>) = merged.into_iter().take(DuplicateGroup::REPORTED_MAX).unzip();
     let numbered = sets.into_iter().zip(1..=u8::MAX);
@@ -104,12 +104,12 @@ type Parts<'a> = Spool<'a, (DuplicateGroup, (u32, u64))>;
 /// So do those of two ids that are joined.
 type Joins<'a> = Spool<'a, [u64; 2]>;
 /// Each comes with the id of its part.
-type Anchors<'a> = Spool<'a, (u64, Anchor)>;
+type DenseMembers<'a> = Spool<'a, (u64, DenseMember)>;
 
-fn receive_parts(context: Context<'_>) -> Result<(Parts<'_>, Joins<'_>, Anchors<'_>)> {
+fn receive_parts(context: Context<'_>) -> Result<(Parts<'_>, Joins<'_>, DenseMembers<'_>)> {
     let (files, batch_items) = (context.files, batch_items(context));
     let (mut parts, mut joins) = (Parts::new(files, batch_items), Joins::new(files, batch_items));
-    let mut anchors = Spool::new(files, batch_items.div_ceil(2 + context.spec.dim / 4));
+    let mut dense = Spool::new(files, batch_items.div_ceil(2 + context.spec.dim / 4));
     for key in 0.. {
         let blocks = GROUP_PARTS.read(files, key)?;
         if blocks.is_empty() {
@@ -117,18 +117,23 @@ fn receive_parts(context: Context<'_>) -> Result<(Parts<'_>, Joins<'_>, Anchors<
         }
         for (segment, part) in blocks.into_iter().flat_map(|(from, block)| std::iter::repeat(from).zip(block))
         {
-            let DuplicatePart { id, points, k_distance, joins: others, anchor } = part;
-            anchor.into_iter().try_for_each(|anchor| anchors.push((id, *anchor)))?;
+            let DuplicatePart { id, points, k_distance, joins: others, dense_members } = part;
+            dense_members.into_iter().try_for_each(|member| dense.push((id, member)))?;
             parts.push((DuplicateGroup { id, points, k_distance }, (segment, id)))?;
             others.into_iter().filter(|&other| other != id).try_for_each(|other| joins.push([id, other]))?;
         }
     }
-    Ok((parts, joins, anchors))
+    Ok((parts, joins, dense))
 }
 
 /// Carries out joins until `entries_max` ids have given way to lower ones, and renames those in all that remains.
 /// The lowest id of a group never gives way, so all its parts have that id once no join is left.
-fn rename_some(parts: &mut Parts, joins: &mut Joins, entries_max: usize) -> Result<()> {
+fn rename_some(
+    parts: &mut Parts,
+    dense_members: &mut DenseMembers,
+    joins: &mut Joins,
+    entries_max: usize,
+) -> Result<()> {
     let mut lower = FxHashMap::default();
     joins.drain(|ids, remaining| {
         let [a, b] = ids.map(|id| lowest(&mut lower, id));
@@ -140,6 +145,7 @@ fn rename_some(parts: &mut Parts, joins: &mut Joins, entries_max: usize) -> Resu
         }
         Ok(())
     })?;
+    dense_members.drain(|(id, member), renamed| renamed.push((lowest(&mut lower, id), member)))?;
     parts.drain(|(part, origin), renamed| {
         renamed.push((DuplicateGroup { id: lowest(&mut lower, part.id), ..part }, origin))
     })

@@ -6,7 +6,7 @@
 //! ```
 
 use kestrel_task::Result;
-use kestrel_task::messages::{CANDIDATES, Numbers, REACHABILITIES, Reachabilities};
+use kestrel_task::messages::{CANDIDATES, Measure, Numbers, REACHABILITIES, Reachabilities};
 use rayon::prelude::*;
 
 use super::{RowGroup, damaged, open_rows, out_of_range, read_state, row_groups};
@@ -22,18 +22,19 @@ pub fn reachability(slots: &[u32], distances: &[f32], k_distances: &[f32]) -> f3
 }
 
 /// Tells each asking region the reachabilities of its candidates.
-pub fn send(context: Context, own: &[f32]) -> Result<()> {
+pub fn send(context: Context, own: &[Measure]) -> Result<()> {
     let blocks = read_state(context, CANDIDATES)?.into_iter().map(|(asker, Numbers(numbers))| {
-        (asker, Reachabilities(numbers.iter().map(|&number| own[number as usize]).collect()))
+        (asker, Reachabilities(numbers.iter().map(|&number| f32::from_bits(own[number as usize])).collect()))
     });
     REACHABILITIES.write(context.files, blocks)
 }
 
-/// The factor of each of the region's points, from their `reachabilities` and those that other regions sent.
-pub fn factors(context: Context, mut reachabilities: Vec<f32>, dictionaries: &[Numbers]) -> Result<Vec<f32>> {
+/// The factor of each of the region's points, from their `own` reachabilities and those that other regions sent.
+pub fn factors(context: Context, own: Vec<Measure>, dictionaries: &[Numbers]) -> Result<Vec<Measure>> {
+    let mut reachabilities = Vec::from_iter(own.into_iter().map(f32::from_bits));
     let (k, files) = (context.spec.list_length(), open_rows(context)?);
     if k == 0 {
-        return Ok(vec![1.0; reachabilities.len()]);
+        return Ok(vec![1f32.to_bits(); reachabilities.len()]);
     }
     for (_, Reachabilities(values)) in REACHABILITIES.read(context.files, context.index)? {
         reachabilities.extend(values);
@@ -44,9 +45,9 @@ pub fn factors(context: Context, mut reachabilities: Vec<f32>, dictionaries: &[N
         let slots = group.file.slots(group.number).map_err(damaged)?;
         let factors = Vec::from_iter(slots.chunks(k).zip(group.rows.clone()).map(|(slots, number)| {
             let sum: f64 = slots.iter().map(|&slot| densities[slot as usize]).sum();
-            (sum * guarded(number) / k as f64) as f32
+            ((sum * guarded(number) / k as f64) as f32).to_bits()
         }));
-        if factors.contains(&f32::INFINITY) {
+        if factors.contains(&f32::INFINITY.to_bits()) {
             Err(out_of_range("the lof of some point"))
         } else {
             Ok(factors)

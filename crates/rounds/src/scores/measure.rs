@@ -14,8 +14,8 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use kestrel_codec::{read_flags, read_sorted, write_flags};
 use kestrel_task::messages::{
-    CANDIDATES, EXCESS_COUNTS, MEASURE_COUNTS, MEASURES, Measures, Numbers, OWN_FINDINGS, OWN_K_DISTANCES,
-    OwnFindings, OwnKDistances, SCALE, SIGHTINGS, Sightings,
+    CANDIDATES, EXCESS_COUNTS, MEASURE_COUNTS, MEASURES, Measure, Measures, Numbers, OWN_FINDINGS,
+    OWN_K_DISTANCES, OwnFindings, OwnKDistances, SCALE, SIGHTINGS, Sightings,
 };
 use kestrel_task::{DuplicatePart, Result, Scoring, TaskOutput};
 use rayon::prelude::*;
@@ -23,7 +23,7 @@ use rayon::prelude::*;
 use super::duplicates::{Components, Parts, part_runs, receive_excess};
 use super::exchange::{Neighbours, rounded};
 use super::groups::send_parts;
-use super::ranks::histogram;
+use super::ranks::{as_measure, histogram};
 use super::{RowGroup, anchors, damaged, in_metric, lof, open_rows, read_state, row_groups, scoring};
 use crate::Context;
 
@@ -45,18 +45,18 @@ const SUSPECT_RATIO: f32 = 4.0;
 #[derive(Clone, Copy, Default)]
 struct Measured {
     /// The far measure if a list vouches for the point. The other three hold if none does.
-    vouched_far: f32,
-    far: f32,
-    local: f32,
-    beside: f32,
+    vouched_far: Measure,
+    far: Measure,
+    local: Measure,
+    beside: Measure,
     /// Whether one of its own neighbours vouches for it. That is all that can be known of a point that comes after the job.
     is_listed_back: bool,
 }
 
 impl Measured {
     /// The three measures, as `kestrel score` would find them.
-    fn as_late(&self) -> [f32; 3] {
-        if self.is_listed_back { [self.vouched_far, 0.0, 0.0] } else { [self.far, self.local, self.beside] }
+    fn as_late(&self) -> [Measure; 3] {
+        if self.is_listed_back { [self.vouched_far, 0, 0] } else { [self.far, self.local, self.beside] }
     }
 }
 
@@ -103,8 +103,10 @@ impl Reader<'_> {
         for (row, (slots, number)) in slots.chunks_exact(k).zip(group.rows.clone()).enumerate() {
             let (k_distance, distances) = (self.own.k_distances[number], || &distances[row * k..][..k]);
             measured[row] = match self.scoring {
-                Scoring::KDistance => Measured { far: k_distance, ..none },
-                Scoring::Lof => Measured { local: lof::reachability(slots, distances(), &theirs), ..none },
+                Scoring::KDistance => Measured { far: k_distance.to_bits(), ..none },
+                Scoring::Lof => {
+                    Measured { local: lof::reachability(slots, distances(), &theirs).to_bits(), ..none }
+                }
                 Scoring::Combined => {
                     self.measures(k_distance, slots, distances(), &theirs, &mut farthest_listing)
                 }
@@ -158,23 +160,22 @@ impl Reader<'_> {
                 *listed_at = if distance > *listed_at { distance } else { *listed_at };
             }
         }
-        let finite = |measure: f64| (measure as f32).min(f32::MAX);
         let ratio =
-            |mean: f64| if self.is_duplicate(k_distance) || own <= mean { 0.0 } else { finite(own / mean) };
+            |mean: f64| if self.is_duplicate(k_distance) || own <= mean { 0 } else { as_measure(own / mean) };
         let around = mean.max(stand_in.into());
         Measured {
-            vouched_far: finite(2.0 * own - around),
-            far: finite(2.0 * own - around + (own - around).max(0.0)),
+            vouched_far: as_measure(2.0 * own - around),
+            far: as_measure(2.0 * own - around + (own - around).max(0.0)),
             local: ratio(mean),
-            beside: if lists_a_group { ratio(narrow_mean) } else { 0.0 },
+            beside: if lists_a_group { ratio(narrow_mean) } else { 0 },
             is_listed_back,
         }
     }
 }
 
 /// Gives the point with this `number` the measures of one that a list vouches for.
-fn vouch(measures: &mut Measures, vouched_far: &[f32], number: usize) {
-    (measures.far[number], measures.local[number], measures.beside[number]) = (vouched_far[number], 0.0, 0.0);
+fn vouch(measures: &mut Measures, vouched_far: &[Measure], number: usize) {
+    (measures.far[number], measures.local[number], measures.beside[number]) = (vouched_far[number], 0, 0);
 }
 
 /// The `ScoreMeasure` stage.
@@ -196,8 +197,9 @@ pub fn measure(context: Context) -> Result<TaskOutput> {
     let read = |(group, Numbers(numbers)): (&RowGroup, &Numbers)| reader.read(group, numbers);
     let measured: Vec<Vec<Measured>> =
         groups.par_iter().zip(&neighbours.dictionaries).map(read).collect::<Result<_>>()?;
-    let late_counts = [0, 1, 2]
-        .map(|at| histogram(&Vec::from_iter(measured.iter().flatten().map(|point| point.as_late()[at]))));
+    let late_counts = [0, 1, 2].map(|at| {
+        histogram(Vec::from_iter(measured.iter().flatten().map(|point| point.as_late()[at])).iter().copied())
+    });
     let [mut vouched_far, far, local, beside] = [(); 4].map(|()| Vec::with_capacity(own.ids.len()));
     let row_groups = groups.iter().map(|group| (group.kind, group.rows.len() as u32)).collect();
     let mut measures =
@@ -265,7 +267,8 @@ pub fn combine(context: Context) -> Result<TaskOutput> {
         Scoring::KDistance => {}
         Scoring::Lof => measures.local = lof::factors(context, measures.local, &dictionaries)?,
         Scoring::Combined => {
-            let counts = [&measures.far, &measures.local, &measures.beside].map(|values| histogram(values));
+            let counts = [&measures.far, &measures.local, &measures.beside]
+                .map(|values| histogram(values.iter().copied()));
             MEASURE_COUNTS.write(context.files, [(0, [counts, late_counts])])?;
         }
     }

@@ -3,7 +3,7 @@
 
 use kestrel_tables::{Reason, Score, ScoreNotes};
 use kestrel_task::messages::{
-    Histogram, K_DISTANCE_COUNTS, MEASURE_COUNTS, MEASURE_TOTALS, MEASURES, SCALE, Totals,
+    Histogram, K_DISTANCE_COUNTS, MEASURE_COUNTS, MEASURE_TOTALS, MEASURES, Measure, SCALE, Totals,
 };
 use kestrel_task::{Kind, Result, Scoring, TaskError, TaskOutput};
 use rayon::prelude::*;
@@ -27,9 +27,18 @@ const SHARES: [f64; 3] = [0.75, 0.25, 0.125];
 /// The low bits of a float that do not choose its bin.
 const BIN_SHIFT: u32 = 16;
 
+/// Rounds a value as float32 does, but without its upper limit. A ratio of two normal float32 always fits.
+pub fn as_measure(value: f64) -> Measure {
+    match value as f32 {
+        f32::INFINITY => ((value * 2f64.powi(-128)) as f32).to_bits() + (128 << (f32::MANTISSA_DIGITS - 1)),
+        rounded if rounded > 0.0 => rounded.to_bits(),
+        _ => 0,
+    }
+}
+
 /// Counts the values that are above zero.
-pub fn histogram(values: &[f32]) -> Histogram {
-    let bins = || values.iter().filter(|&&value| value > 0.0).map(|value| value.to_bits() >> BIN_SHIFT);
+pub fn histogram(values: impl Iterator<Item = Measure> + Clone) -> Histogram {
+    let bins = || values.clone().filter(|&value| value > 0).map(|value| value >> BIN_SHIFT);
     let Some((first, last)) = bins().min().zip(bins().max()) else { return Histogram::default() };
     let mut counts = vec![0; (last - first + 1) as usize];
     bins().for_each(|bin| counts[(bin - first) as usize] += 1);
@@ -65,12 +74,12 @@ impl Ranking {
     }
 
     /// The rank of a value that was counted, from 1 for the highest, as if each bin's values were evenly spread.
-    fn rank(&self, value: f32) -> f64 {
-        if value <= 0.0 {
+    fn rank(&self, value: Measure) -> f64 {
+        if value == 0 {
             return f64::INFINITY;
         }
-        let bin = ((value.to_bits() >> BIN_SHIFT) - self.histogram.first) as usize;
-        let higher_share = 1.0 - f64::from(value.to_bits() % (1 << BIN_SHIFT)) / f64::from(1 << BIN_SHIFT);
+        let bin = ((value >> BIN_SHIFT) - self.histogram.first) as usize;
+        let higher_share = 1.0 - f64::from(value % (1 << BIN_SHIFT)) / f64::from(1 << BIN_SHIFT);
         (self.above[bin] + 1) as f64 + (self.histogram.counts[bin] - 1) as f64 * higher_share
     }
 }
@@ -113,9 +122,9 @@ pub fn scores(context: Context) -> Result<TaskOutput> {
     let rankings = counts.map(Ranking::new);
     let rarity =
         |measure: usize, value| SHARES[measure] * context.spec.points as f64 / rankings[measure].rank(value);
-    let score = |(&far, &local, &beside): (&f32, &f32, &f32)| match scoring {
-        Scoring::KDistance => Score { value: far, reason: Reason::Far },
-        Scoring::Lof => Score { value: local, reason: Reason::Local },
+    let score = |(&far, &local, &beside): (&Measure, &Measure, &Measure)| match scoring {
+        Scoring::KDistance => Score { value: f32::from_bits(far), reason: Reason::Far },
+        Scoring::Lof => Score { value: f32::from_bits(local), reason: Reason::Local },
         Scoring::Combined => {
             let (far, local) = (rarity(0, far).max(1.0), rarity(1, local).max(rarity(2, beside)));
             Score {

@@ -19,6 +19,9 @@ pub enum Trouble {
     WorkerDies,
     /// Its worker dies, and the next one is there only when the fault ends. It is not among those that are drawn.
     WorkerRestarts,
+    /// Its lease runs out, just after a new coordinator has asked for its files. It joins anew when the fault ends.
+    /// It is not among those that are drawn.
+    LeaseEnds,
     Slow,
     SlowDisk,
     FullDisk,
@@ -95,6 +98,11 @@ impl World<'_> {
                 machine.has_no_worker = is_on;
                 self.kill_worker(fault.node);
                 self.announce(fault.node);
+            }
+            Trouble::LeaseEnds => {
+                machine.has_no_lease = is_on;
+                machine.incarnation += u64::from(!is_on);
+                self.kill_worker(fault.node);
             }
             Trouble::Slow => machine.is_slow = is_on,
             Trouble::SlowDisk => machine.has_slow_disk = is_on,

@@ -132,6 +132,13 @@ fn light_regions_that_send_first_do_not_make_room_that_is_not_there() {
     }
 }
 
+/// A known issue. The schedule calls its limit out of reach while the job could still end at 1.57, under it.
+#[test]
+#[should_panic(expected = "is_limit_out_of_reach: true")]
+fn a_limit_is_not_given_up_while_the_job_could_keep_it() {
+    simulate(460);
+}
+
 /// Those seeds meet their bug only while the schedule makes the very same choices. This looks at the cause.
 #[test]
 fn light_regions_that_send_first_do_not_lower_the_projection() {

@@ -186,6 +186,121 @@ fn no_lost_file_takes_a_job_over_a_limit_that_has_room_for_a_lost_host() {
     });
 }
 
+/// Fails unless a job of one region, with room for one loss, keeps its limit through faults that all pass.
+/// They are told as (trouble, whether it meets the first owner, start, end), in seconds from the start of `stage`.
+/// Every other node takes its turn at the rest of them.
+fn keeps_its_limit_through(stage: Stage, story: &[(Trouble, bool, f64, f64)]) {
+    let model = with_room_for_one_loss(few_regions().swap_remove(0));
+    let (_, zero, owner, _) =
+        moments(&model, &run(&model, &[])).into_iter().find(|moment| moment.0 == stage).unwrap();
+    for other in (0..model.spec.workers as usize).filter(|node| *node != owner) {
+        let fault = |&(trouble, meets_owner, start, end): &(Trouble, bool, f64, f64)| {
+            let node = if meets_owner { owner } else { other };
+            Fault { trouble, node, start: zero + start, end: zero + end }
+        };
+        let faults = Vec::from_iter(story.iter().map(fault));
+        let replication = run(&model, &faults).replication;
+        assert!(Some(replication) < model.spec.max_replication, "{replication} after {faults:?}");
+    }
+}
+
+#[test]
+fn an_owner_that_returns_while_its_successor_is_away_keeps_its_state() {
+    use Trouble::*;
+    let story = [(Kill, true, 0.1, 6.8), (WorkerRestarts, true, 2.0, 8.7), (Pause, false, 2.9, 9.0)];
+    keeps_its_limit_through(Stage::Finish, &story);
+}
+
+#[test]
+fn a_copy_whose_source_paused_is_not_made_again_past_the_limit() {
+    keeps_its_limit_through(
+        Stage::Search,
+        &[(Trouble::Slow, true, 0.3, 5.1), (Trouble::Pause, true, 4.6, 5.8)],
+    );
+}
+
+#[test]
+fn a_copy_whose_target_paused_is_not_made_again_past_the_limit() {
+    let story = [(Trouble::WorkerHangs, true, 0.2, 6.3), (Trouble::Pause, false, 3.6, 10.0)];
+    keeps_its_limit_through(Stage::Search, &story);
+}
+
+#[test]
+fn a_new_coordinator_holds_the_state_that_it_finds_against_the_limit() {
+    for start in [1.5, 2.0, 2.5, 3.0] {
+        let story = [
+            (Trouble::Pause, true, 0.1, start + 0.05),
+            (Trouble::NewCoordinator, true, start, f64::INFINITY),
+        ];
+        keeps_its_limit_through(Stage::Finish, &story);
+    }
+}
+
+#[test]
+fn state_that_a_new_coordinator_saw_before_its_node_left_is_not_copied_past_the_limit() {
+    let model = with_room_for_one_loss(few_regions().swap_remove(0));
+    let (_, start, node, _) = moments(&model, &run(&model, &[])).pop().unwrap();
+    let absences = (1..16).flat_map(|halves| [0.0, 3.0].map(|restart| (0.5 * f64::from(halves), restart)));
+    Vec::from_iter(absences).into_par_iter().for_each(|(seconds, restart_seconds)| {
+        let faults = [
+            Fault { start, ..forever(Trouble::NewCoordinator, node) },
+            Fault { trouble: Trouble::LeaseEnds, node, start, end: start + seconds },
+            Fault { trouble: Trouble::WorkerRestarts, node, start, end: start + seconds + restart_seconds },
+        ];
+        let mut world = World::lifelike(&model, 1, 0);
+        world.listing_seconds = 0.1;
+        let replication = world.run(&faults).unwrap().replication;
+        assert!(Some(replication) < model.spec.max_replication, "{replication} after {faults:?}");
+    });
+}
+
+#[test]
+fn a_rebuild_that_loses_its_worker_waits_for_the_first_owner() {
+    let story = [(Trouble::Pause, true, 0.1, 4.4), (Trouble::WorkerRestarts, false, 2.1, 8.0)];
+    keeps_its_limit_through(Stage::Finish, &story);
+}
+
+#[test]
+fn regions_that_leave_their_state_together_share_the_room_under_the_limit() {
+    [2.0, 2.1, 2.2, 2.3, 2.4].into_par_iter().for_each(|limit| {
+        let mut model = Model::clustered(6, 6);
+        (model.hardness, model.spec.max_replication) = (3.0, Some(limit));
+        let moments = moments(&model, &run(&model, &[])).into_iter();
+        for (stage, start, ..) in moments.filter(|moment| moment.0 > Stage::Match) {
+            let restart = |node| Fault { trouble: Trouble::WorkerRestarts, node, start, end: start + 12.0 };
+            let takeover = Fault { start, ..forever(Trouble::NewCoordinator, 0) };
+            let replication = run(&model, &Vec::from_iter((1..6).map(restart).chain([takeover]))).replication;
+            assert!(replication < limit, "{replication} in {stage:?}, under a limit of {limit}");
+        }
+    });
+}
+
+/// A known issue. Each receipt is on two nodes, and a coordinator reads them only as it takes over. A real one
+/// first waits a while for one of the two hosts, so this is what happens once that wait has run out.
+#[test]
+#[should_panic(expected = "over its limit")]
+fn a_takeover_while_two_hosts_are_paused_leaves_a_job_under_its_limit() {
+    let (model, start) = tight_job(4);
+    for other in 1..6 {
+        let pause = |node| Fault { trouble: Trouble::Pause, node, start, end: start + 10.0 };
+        let faults = [pause(0), pause(other), Fault { start, ..forever(Trouble::NewCoordinator, 0) }];
+        let replication = run(&model, &faults).replication;
+        assert!(Some(replication) < model.spec.max_replication, "{replication} is over its limit");
+    }
+}
+
+/// A known issue. Regions are given up, and made again on nodes that are just as full.
+#[test]
+#[should_panic(expected = "over its limit")]
+fn a_spell_in_which_every_disk_is_full_leaves_a_job_under_its_limit() {
+    let model = connected(6, Some(2.0));
+    for (stage, start, ..) in moments(&model, &run(&model, &[])) {
+        let full = |node| Fault { trouble: Trouble::FullDisk, node, start, end: start + 17.0 };
+        let replication = run(&model, &Vec::from_iter((0..6).map(full))).replication;
+        assert!(replication < 2.0, "{replication} is over its limit, in {stage:?}");
+    }
+}
+
 /// A known issue. The plan has room for one host, and each region that is lost this late is read and sent again in full.
 #[test]
 #[should_panic(expected = "over its limit")]

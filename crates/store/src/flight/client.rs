@@ -125,7 +125,12 @@ impl Client {
 
     /// Whether `peer` has just failed to answer, and had better be tried last.
     pub fn suspects(&self, peer: &Peer) -> bool {
-        self.pool.last_failures.lock().unwrap().get(peer).is_some_and(|when| when.elapsed() < SUSPICION)
+        self.since_failure(peer).is_some_and(|time| time < SUSPICION)
+    }
+
+    /// How long ago `peer` last failed to answer, unless it has answered since.
+    pub fn since_failure(&self, peer: &Peer) -> Option<Duration> {
+        self.pool.last_failures.lock().unwrap().get(peer).map(Instant::elapsed)
     }
 
     /// Stores a blob on `peer`. Sending the same bytes again is a success.
@@ -429,7 +434,7 @@ fn blame(peer: &Peer, error: StoreError) -> StoreError {
 }
 
 async fn act<T: DeserializeOwned>(connection: Connection, command: &Command) -> Result<T> {
-    let action = connection.request(Action::new("kestrel", wire::encode(command)));
+    let action = connection.request(Action::new("kestrel", command.to_bytes()));
     let mut pieces = connection.flight().do_action(action).await?.into_inner();
     let mut answer = Vec::new();
     while let Some(piece) = pieces.message().await? {

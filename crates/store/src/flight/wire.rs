@@ -30,6 +30,8 @@ pub const STREAMS_PER_CONNECTION_MAX: u32 = 64;
 /// Room for every stream's window, so that streams that wait cannot starve those that run.
 pub const CONNECTION_WINDOW_BYTES: u32 = STREAM_WINDOW_BYTES * STREAMS_PER_CONNECTION_MAX;
 pub const HTTP2_FRAME_BYTES: u32 = 128 << 10;
+/// More than an Ethernet frame holds.
+const PING_BYTES: usize = 1600;
 
 #[derive(Serialize, Deserialize)]
 pub struct Get {
@@ -69,6 +71,17 @@ pub enum Command {
     Confirm(Vec<(Name, Checksum)>),
     Copy { name: Name, checksum: Checksum, sources: Vec<Peer>, durability: Durability },
     Delete(Vec<Name>),
+}
+
+impl Command {
+    /// A ping is padded with blanks, which JSON allows. A link with a wrong MTU passes only small packets, and so no work.
+    pub fn to_bytes(&self) -> Bytes {
+        let mut json = Vec::from(encode(self));
+        if matches!(self, Self::Ping) {
+            json.resize(PING_BYTES, b' ');
+        }
+        json.into()
+    }
 }
 
 pub fn encode(value: &impl Serialize) -> Bytes {

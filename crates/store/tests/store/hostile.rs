@@ -49,6 +49,18 @@ fn no_flipped_bit_and_no_cut_reads_as_other_data() {
     }
 }
 
+#[test]
+fn damage_that_also_changes_the_formats_number_is_no_later_format() {
+    let (disk, mut bytes) = sectioned_file();
+    let version = bytes.windows(6).rposition(|window| window == b"\x01\0\0\x001\0").unwrap() + 4;
+    bytes[version] = b'9';
+    for at in 0..bytes.len() {
+        let mut flipped = bytes.clone();
+        flipped[at] ^= 1;
+        assert_whole_or_corrupt(&disk, &flipped);
+    }
+}
+
 fn edits() -> impl Strategy<Value = Vec<(Index, u8)>> {
     prop::collection::vec((any::<Index>(), prop_oneof![any::<u8>(), Just(0), Just(0xff), 32..127_u8]), 1..6)
 }

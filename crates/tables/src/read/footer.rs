@@ -43,6 +43,12 @@ pub(super) fn has_permuted_tensors(metadata: &ParquetMetaData, column: &str) -> 
     columns_where(metadata, is_permuted).iter().any(|name| name == column)
 }
 
+/// Whether `kestrel orphans copy` has marked the vectors as those that a cosine dataset had stored.
+pub(super) fn has_unit_vectors(metadata: &ParquetMetaData) -> bool {
+    let mut entries = metadata.file_metadata().key_value_metadata().into_iter().flatten();
+    entries.any(|entry| entry.key == "kestrel.unit-vectors")
+}
+
 /// The columns that hold pandas' months, days and so on. To Parquet they are plain integers.
 pub(super) fn periods(metadata: &ParquetMetaData) -> Vec<String> {
     columns_where(metadata, |field| {

@@ -265,7 +265,8 @@ impl Input {
                 Source::Array(array) => array.read(wanted, first_id, round_float64, &mut points),
             })?;
             if metric == Metric::Cosine {
-                part.parse(|_| normalise(&mut points, first, first_row))?;
+                let keeps_units = matches!(&part.source, Source::Table(table) if table.has_unit_vectors);
+                part.parse(|_| normalise(&mut points, first, first_row, keeps_units))?;
             }
         }
         Ok(points)

@@ -56,6 +56,8 @@ pub(super) struct Table {
     groups: Vec<Group>,
     pub id_type: IdType,
     pub id_source: IdSource,
+    /// See [`footer::has_unit_vectors`].
+    pub has_unit_vectors: bool,
     /// The type of the lists' values, or of each coordinate's column.
     elements: Vec<Element>,
     has_lists: bool,
@@ -86,6 +88,7 @@ impl Table {
                 groups: vec![],
                 id_type,
                 id_source,
+                has_unit_vectors: false,
                 elements: vec![],
                 has_lists: true,
             });
@@ -155,7 +158,8 @@ impl Table {
         if i64::try_from(rows) != Ok(metadata.file_metadata().num_rows()) {
             return Err(Problem::damaged("its row groups do not add up"));
         }
-        let table = Self { origin, groups, id_type, id_source, elements, has_lists };
+        let has_unit_vectors = footer::has_unit_vectors(&metadata);
+        let table = Self { origin, groups, id_type, id_source, has_unit_vectors, elements, has_lists };
         table.groups.iter().try_for_each(|group| table.refuse_sparse(group))?;
         Ok(table)
     }

@@ -139,14 +139,23 @@ impl<'a> Coordinates<'a> {
 
 /// Turns the points from `first` on into the contract's unit vectors: each is divided in f64 by the root of its squares,
 /// summed in index order. No float32 overflows or underflows there. `first_row` is the number of that point in its file.
-pub(super) fn normalise(points: &mut Points, first: usize, first_row: u64) -> Result<(), Problem> {
+///
+/// With `keeps_units`, a vector whose length is 1 but for its rounding stays. To scale it again could move its last bits.
+pub(super) fn normalise(
+    points: &mut Points,
+    first: usize,
+    first_row: u64,
+    keeps_units: bool,
+) -> Result<(), Problem> {
     let vectors = points.coords[first * points.dim..].chunks_exact_mut(points.dim);
     for ((vector, &id), row) in vectors.zip(&points.ids[first..]).zip(first_row..) {
         let norm = vector.iter().fold(0.0, |sum, &x| sum + f64::from(x) * f64::from(x)).sqrt();
         if norm == 0.0 {
             return Err(Problem::ZeroVector { row, id: id.into() });
         }
-        vector.iter_mut().for_each(|x| *x = (f64::from(*x) / norm) as f32);
+        if !keeps_units || (norm - 1.0).abs() > f64::from(f32::EPSILON) {
+            vector.iter_mut().for_each(|x| *x = (f64::from(*x) / norm) as f32);
+        }
     }
     Ok(())
 }

@@ -154,7 +154,7 @@ pub struct OwnFindings {
     pub measures: Measures,
     /// The far measure that each point gets if another region's list vouches for it.
     #[serde(with = "raw")]
-    pub vouched_far: Vec<f32>,
+    pub vouched_far: Vec<Measure>,
     /// See [`MEASURE_COUNTS`].
     pub late_counts: [Histogram; 3],
     /// The region's parts of duplicate groups.
@@ -169,6 +169,9 @@ pub struct OwnFindings {
 /// From `score-combine` to its own region's `scores`, under key 0.
 pub const MEASURES: Channel<Measures> = Channel::new(Kind::Measures);
 
+/// The bits of a float32 that is not negative, whose exponent carries into the sign bit, since a measure can pass the largest one.
+pub type Measure = u32;
+
 /// The measures of each of a region's points. A score other than the combined one lies in one of them, and the others are zero.
 #[derive(Default, Serialize, Deserialize)]
 pub struct Measures {
@@ -176,13 +179,13 @@ pub struct Measures {
     pub row_groups: Vec<(Kind, u32)>,
     /// How far the point is from everything.
     #[serde(with = "raw")]
-    pub far: Vec<f32>,
+    pub far: Vec<Measure>,
     /// How odd it is among its neighbours, or zero.
     #[serde(with = "raw")]
-    pub local: Vec<f32>,
+    pub local: Vec<Measure>,
     /// How odd it is beside a group of near-duplicates, or zero.
     #[serde(with = "raw")]
-    pub beside: Vec<f32>,
+    pub beside: Vec<Measure>,
     /// Each run of points that are in one part of a duplicate group: the first one's number, their count, and the part's id.
     pub part_runs: Vec<(u32, u32, u64)>,
     /// The job's usual k-distance.

@@ -4,21 +4,25 @@ A dataset's live batches decide its columns, its features and its kind of id. `a
 and its `Vacancy` holds only until something happens that could change the verdict:
 
 - The dataset's record is written. Every drop does that, and so does a batch of a `Shape` that is new to the dataset.
-- A batch is recorded that has the same name, the same digest, or one of the same `Batch.row_marks`.
+- A batch is recorded that has the same name, or one of the same `catalog.content_keys`.
 
 So slices that are alike, and have different rows, never make each other try again.
+
+Where those keys cannot tell, a vacancy is *exclusive*: any new batch ends it, and filling it ends all others. That is so
+for a candidate that brings a finer unit of time, and for one that shares rows with another ingest's `offer`.
 See journal/designs/one-admission.md.
 """
 
-from collections.abc import Callable, Iterator, Sequence
+import contextlib
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from dataclasses import dataclass
 from typing import NamedTuple
 
-from kestrel.cluster.catalog import catalog, keys, summary
+from kestrel.cluster.catalog import catalog, generations, keys, summary
 from kestrel.cluster.catalog.manifest import Batch, Manifest, sign_conflict
 from kestrel.cluster.catalog.summary import Shape
+from kestrel.cluster.errors import Rejected
 from kestrel.cluster.etcd import Absent, Clause, Created, Etcd, Get, Outcome, Put, Unchanged
-from kestrel.cluster.etcd.members import DESIRED_MEMBERS
 from kestrel.errors import ConflictError, InputError, KestrelError
 from kestrel.io.columns import line_up
 
@@ -43,6 +47,8 @@ class Candidate(NamedTuple):
     checks_ids: bool = True
     #: Says how a live batch has some of its rows, where only the rows show that and the records do not.
     overlap: Callable[[Batch], str | None] = lambda _: None
+    #: Says whether these types can hold the kept times of a live batch, or of this one.
+    times_fit: Callable[[Batch, Mapping[str, str]], bool] = lambda *_: True
 
 
 @dataclass(frozen=True)
@@ -52,7 +58,7 @@ class Vacancy:
     dataset: str
     #: The comparisons that it still can.
     conditions: list[Clause]
-    #: The write of the dataset's record, if the candidate's shape is new to it.
+    #: The write of the dataset's record, if the candidate's shape is new to it, or the vacancy is exclusive.
     writes: list[Clause]
     #: The dataset's features, or the candidate's if it has none.
     features: tuple[str, ...]
@@ -76,14 +82,24 @@ class Vacancy:
         ]
 
 
+def offer(etcd: Etcd, dataset: str, batch: Batch, folder: str, lease: int) -> None:
+    """Comes before an ingest's last `admit`, so that of two at once, at least one sees the other.
+
+    Batches without ids can share a file in more ways than a transaction has room for `content_keys`.
+    """
+    if batch.lacks_ids:
+        with contextlib.suppress(Rejected):  # The lease has ended, and so has the folder.
+            etcd.put(keys.offer(dataset, folder), batch.encode(), lease)
+
+
 def admit(etcd: Etcd, dataset: str, candidate: Candidate) -> Batch | Vacancy:
     """The batch that already holds these points, or else room for them. Raises the first of the `objections`."""
     batch = candidate.batch
     by_digest, *by_rows = catalog.content_keys(dataset, batch)
     record_key, own_keys = keys.dataset(dataset), (keys.batch(dataset, batch.name), by_digest)
-    also = [*map(Get, (*own_keys, DESIRED_MEMBERS)), *catalog.LastRestore.GETS]
+    also = [*map(Get, own_keys), Get(keys.offer(dataset), prefix=True), *generations.GETS]
     live, outcome = bearing_on(etcd, dataset, candidate, also)
-    record, namesake, twin, roster, *restores = outcome.reads
+    record, namesake, twin, offers, *history = outcome.reads
     for other, error in objections(dataset, live, candidate):
         if error:
             raise error
@@ -95,15 +111,13 @@ def admit(etcd: Etcd, dataset: str, candidate: Candidate) -> Batch | Vacancy:
     revision = max([outcome.revision, *(entry.modified for entry in record)])
     conditions = [Created(record_key, record[0].created if record else 0), *map(Absent, own_keys)]
     conditions += [Unchanged(key, revision, prefix=False) for key in (record_key, *by_rows)]
+    rivals = [other for other in summary.decoded(offers) if other.digest != batch.digest]
+    is_exclusive = bool(_finer_times(batch, live)) or any(_overlaps(dataset, rivals, candidate))
+    conditions += [Unchanged(keys.batch(dataset), revision)] if is_exclusive else []
     first = {"dim": batch.dim, "metric": batch.metric, "kept": batch.kept, "slots_dropped": 0}
     is_new_shape = Shape.of(batch) not in map(Shape.of, live)
-    writes = [Put(record_key, record[0].value if record else first)] if is_new_shape else []
-    # A catalog that is founded anew has had no restore, and its revisions begin again.
-    generations = [
-        catalog.LastRestore.of(*restores).generation,
-        *(each.value["generation"] for each in roster),
-    ]
-    ordinal = max(generations), outcome.revision
+    writes = [Put(record_key, record[0].value if record else first)] if is_new_shape or is_exclusive else []
+    ordinal = generations.history_of(*history)[-1].number, outcome.revision
     return Vacancy(dataset, conditions, writes, features_of(live) or batch.features, ordinal)
 
 
@@ -112,13 +126,15 @@ def bearing_on(
 ) -> tuple[list[Batch], Outcome]:
     """Enough of the live batches to raise one of the `objections`, if any would. The outcome is as `summary.read` gives it.
 
-    Where all have the candidate's kind of id, those are one of each shape, and any with its name or its contents.
+    Where all have the candidate's kind of id, and it brings no finer unit of time, those are one of each shape, and any
+    with its name or its contents.
     """
     batch = candidate.batch
     if not batch.lacks_ids:
         named = [Get(key) for key in catalog.content_keys(dataset, batch)]
         known, outcome = summary.read(etcd, dataset, [*also, *named])
-        if known.is_indexed and all(each.key == batch.key and not each.lacks_ids for each in known.samples):
+        has_same_ids = all(each.key == batch.key and not each.lacks_ids for each in known.samples)
+        if known.is_indexed and has_same_ids and not _finer_times(batch, known.samples):
             names = {
                 batch.name,
                 *(str(entry.value) for found in outcome.reads[-len(named) :] for entry in found),
@@ -169,6 +185,7 @@ def objections(
     if candidate.checks_ids:
         yield from _other_ids(dataset, live, batch)
     yield from unconfirmed_order(dataset, live, candidate)
+    yield from _far_times(dataset, live, candidate)
 
 
 def misfits(dataset: str, live: Sequence[Batch], batch: Batch) -> Iterator[tuple[Batch, InputError]]:
@@ -211,6 +228,36 @@ def _misfit(dataset: str, known: Batch, batch: Batch) -> InputError | None:
             f"dataset {dataset} has other features than this batch, or has them in another order"
         )
     return None
+
+
+def _finer_times(batch: Batch, others: Sequence[Batch]) -> dict[str, str]:
+    """The types of the batch's kept times that have a finer unit than any of the `others` has."""
+    if all(other.kept == batch.kept for other in others):
+        return {}
+    from kestrel.io import drift  # It loads Arrow.
+
+    return drift.finer_times(batch.kept, drift.widest(other.kept for other in others))
+
+
+def _far_times(
+    dataset: str, live: Sequence[Batch], candidate: Candidate
+) -> Iterator[tuple[Batch, InputError]]:
+    """Readers cast every batch's times to the finest unit, which may not reach a sentinel in a coarser one."""
+    batch = candidate.batch
+    brought = _finer_times(batch, live)
+    for other in live:
+        if (finer := brought and _finer_times(batch, [other])) and not candidate.times_fit(other, finer):
+            found = f"batch {other.name} of dataset {dataset} has a time under {' or '.join(finer)}"
+            remedy = "cast the input to that batch's unit, or drop the batch"
+            yield other, InputError(f"{found} that the finer unit of this input cannot hold; {remedy}")
+        elif (finer := _finer_times(other, [batch])) and not candidate.times_fit(batch, finer):
+            found = (
+                f"this input has a time under {' or '.join(finer)} that the finer unit of batch {other.name}"
+            )
+            yield (
+                other,
+                InputError(f"{found} of dataset {dataset} cannot hold; change it, or drop that batch"),
+            )
 
 
 def _overlaps(

@@ -4,9 +4,11 @@ Functions that change something return a few operations for the caller's own tra
 submission or a commit stays one step however many files it covers. `keys` has the layout.
 """
 
+import base64
 import hashlib
 import math
 import secrets
+import struct
 from collections import defaultdict
 from collections.abc import Callable, Collection, Iterable
 from dataclasses import dataclass
@@ -37,6 +39,8 @@ NEVER = 2**63 - 1
 REMOVAL = Put(keys.LAST_REMOVAL, True)
 #: So many of a batch's `row_marks` get a key.
 _MARK_KEYS_MAX = 4
+#: So many of the lowest rows of its `sample` get one. Two batches that differ in a quarter of their rows share none once in 1,500 times.
+_SAMPLE_KEYS_MAX = 8
 #: Each takes two of a transaction's 128 operations.
 _FOLDERS_AT_ONCE = 60
 
@@ -82,7 +86,9 @@ def dataset_of(folder: str) -> str | None:
 
 def content_keys(dataset: str, batch: Batch) -> list[str]:
     """The keys by which ingests of the same rows shut each other out. The first is that of the batch's digest."""
-    return [keys.content(dataset, digest) for digest in (batch.digest, *batch.row_marks[:_MARK_KEYS_MAX])]
+    sampled = sorted(row for (row,) in struct.iter_unpack("<Q", base64.b64decode(batch.sample)))
+    marks = [*batch.row_marks[:_MARK_KEYS_MAX], *(f"row-{row:x}" for row in sampled[:_SAMPLE_KEYS_MAX])]
+    return [keys.content(dataset, digest) for digest in (batch.digest, *marks)]
 
 
 def open_folder(folder: str, note: dict | None = None, lease: int = 0) -> list[Clause]:

@@ -21,6 +21,7 @@ its manifest without being discarded, is not dead but an *orphan*: see `orphans`
     contents/DATASET/DIGEST     the name of the batch that holds these very points, or these rows under any numbers
     summaries/DATASET           what an ingest needs to know of all the batches up to some revision; see `summary`
     recent/DATASET/FOLDER       a copy of the record of a batch that the summary may lack
+    offers/DATASET/FOLDER       a batch without ids that is about to be recorded, under its ingest's lease; see `admission`
     dropping/DATASET/NAMES      a drop of the batches whose names have this fingerprint has begun, and has not ended
     dropped/DATASET/FOLDER      a dropped batch, for as long as a pin needs it
     pins/DATASET/JOB            a snapshot: the batches that were live when this key was created, their fingerprint, and the job's k;
@@ -39,6 +40,7 @@ its manifest without being discarded, is not dead but an *orphan*: see `orphans`
     removed/FOLDER              a node saw it dropped or deleted, which a restore has undone; see `removals`
     last-removal                written with each drop, and whenever a job stops or a folder is given up
     set-back                    when a node last found the user's own etcd restored; see `witness`
+    generations/NUMBER          kept for ever: the revision at which this catalog became that generation; see `generations`
 """
 
 from kestrel.cluster import membership
@@ -67,6 +69,7 @@ UNHEARD = "unheard/"
 REMOVED = "removed/"
 LAST_REMOVAL = "last-removal"
 SET_BACK = "set-back"
+GENERATIONS = "generations/"
 #: `kestrel.cluster.catalog.records` describes these.
 JOBS = "jobs/"
 
@@ -164,6 +167,11 @@ def summary(dataset: str) -> str:
 def recent(dataset: str, folder: str = "") -> str:
     """The key of a batch that the summary may lack; without `folder`, the prefix for the dataset."""
     return f"recent/{dataset}/{folder}"
+
+
+def offer(dataset: str, folder: str = "") -> str:
+    """The key of a batch that is about to be recorded; without `folder`, the prefix for the dataset."""
+    return f"offers/{dataset}/{folder}"
 
 
 def dropping(dataset: str, fingerprint: str = "") -> str:

@@ -125,6 +125,10 @@ class Batch(_Record):
     first_row: str = ""
     last_row: str = ""
     parts: tuple[str, ...] = ()
+    #: The same of its first `row_runs.FEW_ROWS` rows together.
+    first_rows: str = ""
+    #: If it `lacks_ids`, and nearly all its vectors differ: some of its rows. See `row_sample`.
+    sample: str = ""
 
     @property
     def generation(self) -> int:

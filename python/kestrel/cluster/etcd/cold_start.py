@@ -44,6 +44,8 @@ class Report(NamedTuple):
     is_unsure: bool = False
     #: Why etcd last failed to start here, in its own words if it had any. Empty once it serves.
     failure: str = ""
+    #: Its disk is too full for a new member.
+    lacks_room: bool = False
 
 
 def latest_generation(reports: dict[str, Report]) -> int:
@@ -71,13 +73,17 @@ def successors(
     hosts: Sequence[str],
     without: Sequence[str],
     racks: Mapping[str, str],
+    retired: Collection[str] = (),
 ) -> list[str]:
     """The members of a catalog that is restored on `host`: former members before the other control `hosts`.
 
     If they must change, a host in a rack that has fewer members comes first. One that `racks` lacks gains nothing by that.
+    A host that lacks room, or is `retired`, is taken only if there is no other.
     """
     candidates = dict.fromkeys([host, *newest(reports).members, *hosts])
     able = [name for name in candidates if name in reports and name not in without]
+    fit = [name for name in able if name == host or not (reports[name].lacks_room or name in retired)]
+    able = fit + [name for name in able if name not in fit][: max(0, VOTERS - len(fit))]
     if {*able[:VOTERS]} == {*newest(reports).members}:
         return able[:VOTERS]
     places = [racks.get(name, racks.get(host, "")) for name in able]

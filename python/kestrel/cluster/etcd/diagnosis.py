@@ -24,10 +24,12 @@ from kestrel.cluster.processes import ProcessRegistry
 
 #: The first line that a dying etcd writes: from its logger, or from Go itself.
 _FATAL = re.compile(r'^(\{"level":"(fatal|panic)"|panic: |fatal error: ).*', re.MULTILINE)
-#: Damage has no one message. A bad database causes any panic or a memory fault, and a bad log an error that names it.
+#: Damage has no one message. A bad database causes any panic, a memory fault, or an error about a record or a
+#: bucket that it should have. A bad log causes an error that names it.
 _DAMAGE = re.compile(
     r"^panic: |^fatal error: fault|\b(wal|walpb|snap|proto):|\bWAL\b|database file|unexpected (EOF|block type)"
-    r"|input/output error"
+    r"|input/output error|find revision pair|unmarshal mvccpb|tombstone an existing key|delete a key|\ba bucket\b"
+    r"|failed to open database|panic during defrag|cannot detect storage schema"
 )
 #: Go's words for the refusals of the system, on which etcd panics too though its files are sound.
 _REFUSED = re.compile(

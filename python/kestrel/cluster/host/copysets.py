@@ -23,6 +23,9 @@ def joined(config: Config, hosts: Mapping[str, Host]) -> dict[str, Host]:
     copyset = {host.name: name for name, mates in sets.items() for host in mates}
     # Hosts that name no copyset are dealt out by their number, so after a split all must name theirs.
     unchanged = config.hosts.keys() if len(sets) == count else ()
+    dealt = replace(config, hosts=dict(hosts))
+    if unchanged and all(dealt.copyset(name) == copyset[name] for name in hosts):
+        return dealt.hosts
     return {
         name: host if name in unchanged else replace(host, copyset=copyset[name])
         for name, host in hosts.items()

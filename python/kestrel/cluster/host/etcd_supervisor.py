@@ -13,6 +13,7 @@ import threading
 import time
 from collections.abc import Iterable
 
+from kestrel import _native
 from kestrel.cluster.errors import ConfigError, Rejected
 from kestrel.cluster.etcd import Etcd, cold_start, diagnosis
 from kestrel.cluster.etcd.cold_start import Report
@@ -29,6 +30,7 @@ from kestrel.cluster.etcd.members import (
     members_known_to,
 )
 from kestrel.cluster.etcd.server import SERVER_ENV, favour, server_command, server_flags, server_version
+from kestrel.cluster.etcd.stall import Stall
 from kestrel.cluster.etcd.vouching import Word
 from kestrel.cluster.processes import ProcessRegistry
 from kestrel.cluster.restore import write_offs
@@ -39,6 +41,7 @@ log = logging.getLogger(__name__)
 
 #: A new member asks its peers for their versions with no time limit, and so can hang.
 _JOIN_SECONDS_MAX = 60
+_SILENT_LEARNER_SECONDS = 10
 #: After this many failed starts in a row, the others no longer count on this member for a cold start.
 _FAILURES_MAX = 2
 #: The longest pause between two starts on the same data, and between two on an empty disk, which may set 128 MB aside.
@@ -76,6 +79,9 @@ class EtcdSupervisor:
         #: Why the last start failed, and how many in a row have ended as they do on damaged files.
         self._failure, self._crashes = "", 0
         self._waiting, self._watches_waited = "", 0
+        self._stall = Stall()
+        #: The id of the learner that this host waits behind, and when its host last answered.
+        self._learner = 0, 0.0
 
     def _report(self, exact: bool = False) -> Report:
         """Stops the host if a node's disk has brought an empty marker since it started, which may be another cluster's."""
@@ -98,6 +104,7 @@ class EtcdSupervisor:
             is_failing=self._failures >= _FAILURES_MAX and time.monotonic() < self._retry_at,
             waiting=self._waiting,
             failure=self._failure,
+            lacks_room=diagnosis.lacks_room(self._disk),
             is_unsure=is_asked and not self.fence.is_sure(report.seen),
         )
         return json.dumps(cold_start.as_reported(report, self._generation_at_start))
@@ -116,7 +123,7 @@ class EtcdSupervisor:
         return ""
 
     def watch(self) -> None:
-        """Stops a member that a restore has superseded, and records how far a current one has come."""
+        """Stops a member that a restore has superseded or that leads in vain, and records how far a current one has come."""
         self._watches_waited = self._watches_waited + 1 if self._waiting else 0
         if self._watches_waited % 30 == 4:  # Once it is more than an election, and then each minute.
             log.warning("etcd has no quorum: %s", self._waiting)
@@ -125,8 +132,13 @@ class EtcdSupervisor:
             self._registry.kill("etcd")
             self._retry_at = 0.0
         elif self._has_served:
-            with contextlib.suppress(UnavailableError, Rejected):
-                self._own.put(REACHED + self._me, self._reached)
+            try:
+                with contextlib.suppress(Rejected):
+                    self._own.put(REACHED + self._me, self._reached)
+            except UnavailableError:
+                if self._stall.is_long(self._own.client.status(1.0)) and self._other_hosts:
+                    log.warning("stopping this member of etcd, which leads but commits nothing")
+                    self._registry.kill("etcd")
 
     def step(self) -> None:
         """Starts the member if it may, and returns when it has stopped."""
@@ -215,10 +227,23 @@ class EtcdSupervisor:
             self._disk.set_aside("is a former member's")
             self._failure = ""
             self._stop.wait(1.5 * self._config.period_scale)
-        elif len(current) < cold_start.VOTERS and not any(m.is_learner for m in current.values()):
+        elif learners := {host: each.id for host, each in current.items() if each.is_learner}:
+            self._remove_if_silent(*learners.popitem())
+        elif len(current) < cold_start.VOTERS:
             self._require_fit_to_join(current)
             others.call(others.client.add_learner, self._registry.host.etcd_peer_url)
+            _native.failpoint("etcd.after_add_learner")
             self._start_empty("join", desired["generation"], current)
+
+    def _remove_if_silent(self, host: str, learner: int) -> None:
+        """etcd takes one learner at a time, so a dead one would keep this host out for good. It holds nothing of its own."""
+        if self._learner[0] != learner or host not in self._hosts or ask_hosts(self._config, [host]):
+            self._learner = learner, time.monotonic()
+        elif time.monotonic() > self._learner[1] + _SILENT_LEARNER_SECONDS * self._config.period_scale:
+            now = members(self._config, self._others).get(host)
+            if now and now.is_learner:
+                log.warning("the learner on %s has gone silent, and makes way for this host", host)
+                self._others.call(self._others.client.remove, learner)
 
     def _publish_address(self, etcd: Etcd, mine: EtcdMember) -> None:
         """A host that has come back with another address keeps its seat."""

@@ -15,7 +15,9 @@ import os
 import shutil
 import signal
 import socket
+import threading
 import time
+from collections.abc import Iterable
 
 from kestrel.cluster import web
 from kestrel.cluster.config import Config, Host
@@ -78,6 +80,8 @@ class HostSupervisor:
         self._with_nodes, self._linger = with_nodes, with_nodes or linger
         self._started: dict[str, float] = {}
         self._is_leaving = False
+        #: Held while nodes are started, and set once that has first been done.
+        self._starting, self._has_begun = threading.Lock(), threading.Event()
         self._frozen: collections.Counter[str] = collections.Counter()
 
     def run(self) -> None:
@@ -106,8 +110,10 @@ class HostSupervisor:
             credentials.take_up(registry)
             self._start_services()
             for tick in itertools.count():
-                if not self._is_leaving:
-                    self._start_nodes(first=tick == 0)
+                with self._starting:
+                    if not self._is_leaving:
+                        self._start_nodes(first=tick == 0)
+                self._has_begun.set()
                 registry.reap()
                 if tick % 4 == 0:
                     self._replace_frozen()
@@ -194,9 +200,9 @@ class HostSupervisor:
                 log.warning("killing %s, which is frozen", name)
                 process.signal()
 
-    def _signal_nodes(self, number: signal.Signals) -> list[Process]:
+    def _signal_nodes(self, number: signal.Signals, names: Iterable[str]) -> list[Process]:
         """Returns those that it has signalled. A node that is already leaving may be waiting for this supervisor."""
-        found = filter(None, map(self._registry.recall, self._nodes))
+        found = filter(None, map(self._registry.recall, names))
         nodes = [process for process, notes in found if "leaving" not in notes]
         for process in nodes:
             process.signal(number, alone=True)
@@ -204,13 +210,27 @@ class HostSupervisor:
 
     def _give_notice(self) -> None:
         """The nodes need the host's other servers until they have handed over."""
-        self._is_leaving = True
-        for process in self._signal_nodes(signal.SIGTERM):
+        seconds, untold, told = self._config.settings.notice_seconds, set(self._nodes), []
+        if self._with_nodes:
+            self._has_begun.wait(seconds)
+        with self._starting:
+            self._is_leaving = True
+        while untold and not self._stop.is_set():
+            loading = set(filter(self._is_loading, untold))
+            told += self._signal_nodes(signal.SIGTERM, untold - loading)
+            if untold := loading:
+                self._stop.wait(TICK_SECONDS)
+        for process in told:
             if not process.paused:
-                process.wait(self._config.settings.notice_seconds)
+                process.wait(seconds)
+
+    def _is_loading(self, node: str) -> bool:
+        """Whether SIGTERM would end it at once. A node adds notes to its record when it can take notice."""
+        found = self._registry.recall(node)
+        return bool(found and not found[1] and found[0].alive and not found[0].paused)
 
     def _stop_everything(self) -> None:
-        registry, nodes = self._registry, self._signal_nodes(signal.SIGINT)
+        registry, nodes = self._registry, self._signal_nodes(signal.SIGINT, self._nodes)
         for process in nodes:
             process.wait(3)
         for name in RAY_PROCESSES:

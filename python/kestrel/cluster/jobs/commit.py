@@ -11,13 +11,13 @@ from kestrel.cluster.catalog import catalog, keys
 from kestrel.cluster.catalog.manifest import DurableFile, Result
 from kestrel.cluster.catalog.records import COMMITTED, Job
 from kestrel.cluster.context import Context
+from kestrel.cluster.errors import Outage
 from kestrel.cluster.etcd import Clause
 from kestrel.cluster.jobs.progress import outline
 from kestrel.cluster.membership import NODES_ASKED_AT_ONCE
 from kestrel.cluster.repair.health import silent_members
 from kestrel.cluster.restore import gate
 from kestrel.core.parallel import in_parallel
-from kestrel.errors import JobFailedError
 from kestrel.runtime.member import Member
 
 _SPANS_MIN, _SPANS_MAX = 1_000, 25_000
@@ -48,7 +48,7 @@ def wait_at_the_gate(context: Context) -> None:
     try:
         gate.wait(context.config, context.etcd, context.config.settings.stall_seconds, context.stop)
     except gate.MayBeReplaced as error:
-        raise JobFailedError(str(error)) from None
+        raise Outage(str(error)) from None
 
 
 def have_vanished(

@@ -18,14 +18,14 @@ from kestrel.cluster.actors import Workers
 from kestrel.cluster.catalog import records
 from kestrel.cluster.catalog.records import COORDINATOR, FORECASTS, JOBS, Job
 from kestrel.cluster.context import Context
-from kestrel.cluster.errors import Garbled, Inconsistent, Rejected
+from kestrel.cluster.errors import Garbled, Inconsistent, Outage, Rejected
 from kestrel.cluster.etcd import Entry, Leadership, Mirror, campaign
 from kestrel.cluster.jobs.execution import Execution
 from kestrel.cluster.jobs.reach import Missing, Reach
 from kestrel.cluster.jobs.roster import Roster
 from kestrel.cluster.jobs.standby import stand_by
 from kestrel.cluster.membership import HEAD_KEY
-from kestrel.errors import KestrelError, UnavailableError
+from kestrel.errors import DataLostError, KestrelError, UnavailableError
 from kestrel.runtime.failure_detector import FailureDetector
 
 log = logging.getLogger(__name__)
@@ -111,7 +111,7 @@ class _Coordinator:
                         self._run(job)
                     # Until the mirror shows what became of it, it would seem to need running again.
                     self._jobs.wait(lambda entries, job=job: records.next_job(entries) != job, timeout=0.5)
-            return bool(self._missing.told)
+            return self._missing.misses_some
         finally:
             log.info("no longer coordinating; cut off for %.0f s", self._detector.seconds_cut_off())
             self._has_left = True
@@ -162,7 +162,8 @@ class _Coordinator:
             log.exception("job %s", job.id)
             entry = self._context.etcd.get(JOBS + job.id)
             if entry and (now := Job.decode(entry)).is_active and now.run == job.run:
-                self._execution.fail(now, _reason(error))
+                suspends = isinstance(error, Outage | DataLostError) and now.state == records.RUNNING
+                self._execution.fail(now, _reason(error), suspends=suspends)
 
     def _tell_of_missed_nodes(self) -> None:
         while not self._context.stop.wait(0.5) and not self._has_left:

@@ -41,7 +41,7 @@ class EarlyCheck:
         from kestrel.cluster.storage.scans import Held, key, packed, scan
 
         try:
-            members = context.membership.members()
+            members, client = context.membership.members(), context.config.store_client()
             files = [
                 Held(
                     (shard.file.path(shard.folder), shard.file.checksum),
@@ -54,11 +54,11 @@ class EarlyCheck:
             if not all(file.peers for file in files):
                 raise UnavailableError("a shard has no live holder")
             ids = shared_numbers(
-                context, files, snapshot.points, key("id"), 1, self._go_on, _BUCKETS_MAX
+                context, client, files, snapshot.points, key("id"), 1, self._go_on, _BUCKETS_MAX
             ).numbers
             if not len(ids):
                 return
-            answers = scan(context.config.store_client(), files, {"find": [key("id"), packed(ids)]}.copy)
+            answers = scan(client, files, {"find": [key("id"), packed(ids)]}.copy)
             shards = sorted(at for at, answer in answers if answer and len(answer[0]))
         except TurnEnded:
             return

@@ -109,8 +109,13 @@ class Execution:
             return
         job = self._last = replace(job, revision=taken.revision)
         earlier = taken.reads[0][0].value if taken.reads[0] else {}
-        if not resumption.has_room_to_start_again(job.spec, earlier):
-            staffing.wait_for_disks(self._context, self._detector, taken.reads[0][0], lambda: is_over(job))
+        wait = None
+        if not resumption.has_room_to_start_again(job.spec, earlier) and not staffing.wait_for_disks(
+            self._context, self._detector, taken.reads[0][0], lambda: is_over(job)
+        ):
+            wait = partial(
+                staffing.wait_for_receipts, self._context, self._detector, earlier, lambda: is_over(job)
+            )
         seconds = max(time.time() - job.started, earlier.get("seconds", 0.0))
         if job.barren_turns >= _BARREN_TURNS_MAX:
             self.fail(job, _explain_barren_turns(earlier))
@@ -131,7 +136,7 @@ class Execution:
             return outcome.succeeded
 
         driver = Driver(self._detector, setup, seconds, self._and_too_small(excluded, job.spec), record)
-        if not is_new and not self._take_over(driver, job, earlier, is_resumed):
+        if not is_new and not self._take_over(driver, job, earlier, is_resumed, wait):
             driver.close()
             # This release's tasks might misread those files.
             self._start_again(job, "was begun by another release")
@@ -289,13 +294,20 @@ class Execution:
             "redundancy": Redundancy.of(membership.members(self._etcd).values())._asdict(),
         }
 
-    def _take_over(self, driver: Driver, job: Job, earlier: dict, is_resumed: bool) -> bool:
+    def _take_over(
+        self,
+        driver: Driver,
+        job: Job,
+        earlier: dict,
+        is_resumed: bool,
+        wait: Callable[[set[str]], bool] | None,
+    ) -> bool:
         staffing.wait_for_rejoining(self._detector, job.spec["workers"])
         here, former = self._context.node.name, earlier.get("coordinator", "another node")
         what = "took the job up again" if former == here else f"took over as coordinator from {former}"
         what = "resumed the job" if is_resumed else what
         driver.tell("fault", {"time": driver.now(), "node": here, "what": what})
-        return driver.inherit()
+        return driver.inherit(wait)
 
     def _start_again(self, job: Job, why: str) -> None:
         """Queues the job with an empty folder."""
@@ -385,10 +397,7 @@ class Execution:
         writes = replacement.keeping_the_pin(owner, job, writes)
         labels.store_label(self._detector.store, self._etcd, job.folder, writes)
         _native.failpoint("commit.before")
-        try:
-            keepers = secure_kept_columns(self._context, store, snapshot, is_over)
-        except JobFailedError as error:
-            return self.fail(job, str(error), suspends=True)
+        keepers = secure_kept_columns(self._context, store, snapshot, is_over)
         if keepers is None:
             return None
         holders_stay = list(map(is_unchanged, holders := holders | keepers))

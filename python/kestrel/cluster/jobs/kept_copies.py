@@ -12,10 +12,10 @@ from kestrel.cluster.catalog.copies import CopyList, Overtaken
 from kestrel.cluster.catalog.manifest import DurableFile, Snapshot, is_shard
 from kestrel.cluster.context import Context
 from kestrel.cluster.copy_check import CopyCheck
+from kestrel.cluster.errors import Outage
 from kestrel.cluster.membership import NODES_ASKED_AT_ONCE, present
 from kestrel.cluster.redundancy import Redundancy
 from kestrel.core.parallel import in_parallel
-from kestrel.errors import JobFailedError
 from kestrel.runtime.member import Member
 
 #: A holder that is silent for this long is done without.
@@ -30,7 +30,7 @@ def secure_kept_columns(
 ) -> set[Member] | None:
     """Makes the copies that they lack, and returns the holders that the commit relies on. None if `is_over` first.
 
-    Raises `JobFailedError` if a file stays short for `stall_seconds`, while no other is mended.
+    Raises `Outage` if a file stays short for `stall_seconds`, while no other is mended.
     """
     names = {batch.folder: batch.name for batch in snapshot.batches if batch.kept}
     fewest, since = None, time.monotonic()
@@ -46,7 +46,7 @@ def secure_kept_columns(
             fewest, since = len(short), time.monotonic()
         elif time.monotonic() > since + context.config.settings.stall_seconds:
             folder, file = min(short, key=lambda place: len(holders[place]))
-            raise JobFailedError(
+            raise Outage(
                 f"the kept columns of batch {names[folder]} cannot be put on {rule} ({file.name} was on "
                 f"{' and '.join(file.nodes)}): see `kestrel status`, and run the job again"
             )

@@ -75,7 +75,8 @@ class Publisher:
         live = {name: each.member.host for name, each in driver.live_nodes.items()}
         self._live_count, self._host_of = len(live), self._host_of | live
         away, hosts = self._host_of.keys() - live.keys(), set(live.values())
-        never_had = away.intersection(self._latest.get("never_had", away))
+        unused = away | driver.excluded.files
+        never_had = unused.intersection(self._latest.get("never_had", unused))
         left = {name for name in away if released.get(name) or name in self._latest.get("left", ())}
         gone = away - never_had - left
         lost = {name if self._host_of[name] in hosts else self._host_of[name] for name in gone}

@@ -11,6 +11,7 @@ from typing import TYPE_CHECKING, TypeVar
 from kestrel.cluster.catalog import catalog
 from kestrel.cluster.catalog.manifest import Batch, DurableFile, Snapshot, is_shard
 from kestrel.cluster.context import Context
+from kestrel.cluster.errors import Outage
 from kestrel.cluster.storage.reading import BATCH_REMEDY, SealedFolder
 from kestrel.core.parallel import in_parallel
 from kestrel.errors import JobFailedError, UnavailableError
@@ -81,6 +82,8 @@ class BatchReader:
     def __init__(self, context: Context, snapshot: Snapshot, is_over: Callable[[], bool]):
         self._context, self._batches, self._is_over = context, snapshot.batches, is_over
         self.dataset = snapshot.dataset
+        #: For every call to the stores, so that each avoids the nodes that an earlier one found silent.
+        self.client = context.config.store_client()
 
     def is_keyed(self, batch: Batch) -> bool:
         """Whether its first kept column stands in for ids."""
@@ -157,7 +160,9 @@ class BatchReader:
 
         def search() -> "Shared":
             files, rows = [Held.of(*place[1:]) for place in places], sum(place[2].rows for place in places)
-            return shared_numbers(self._context, files, rows, column, most, self._go_on, share=share)
+            return shared_numbers(
+                self._context, self.client, files, rows, column, most, self._go_on, share=share
+            )
 
         return self.patiently(search)
 
@@ -167,7 +172,7 @@ class BatchReader:
 
         def search() -> list[int]:
             files, question = [Held.of(*place[1:]) for place in places], {"find": [column, packed(numbers)]}
-            return sorted(at for at, (rows,) in scan(places[0][1].client, files, question.copy) if len(rows))
+            return sorted(at for at, (rows,) in scan(self.client, files, question.copy) if len(rows))
 
         return self.patiently(search) if len(numbers) else []
 
@@ -186,7 +191,7 @@ class BatchReader:
                 return search(folder)
             except keys.ScratchError as error:
                 reason = error
-        raise JobFailedError(
+        raise Outage(
             f"the keys of dataset {self.dataset} cannot be checked for repeats: {reason}; "
             f"free 8 bytes for each point in {folders[0]} on {self._context.node.name}, and run the job again"
         )
@@ -201,7 +206,7 @@ class BatchReader:
             return batch.folder, f"{_owner(batch)} of dataset {self.dataset}", BATCH_REMEDY
 
         etcd = self._context.etcd
-        first = SealedFolder(self._context.config, etcd, *words(self._batches[0]))
+        first = SealedFolder(self._context.config, etcd, *words(self._batches[0]), self.client)
         located = catalog.locate_batches(etcd, self.dataset, [batch.folder for batch in self._batches])
         return {
             batch.name: first.sibling(*words(batch), located.get(batch.folder)) for batch in self._batches
@@ -232,7 +237,5 @@ class BatchReader:
                 return read()
             except UnavailableError as error:
                 if time.monotonic() > deadline:
-                    raise JobFailedError(
-                        f"dataset {self.dataset} cannot be checked for repeats: {error}"
-                    ) from None
+                    raise Outage(f"dataset {self.dataset} cannot be checked for repeats: {error}") from None
         raise TurnEnded

@@ -30,7 +30,7 @@ def is_possible(etcd: Etcd, job: Job) -> bool:
 def requeued(etcd: Etcd, stopped: Job) -> tuple[Job, list[Clause]]:
     """The job's next run, and the writes that queue it. Its folder stays suspended until a coordinator takes it."""
     entry = etcd.get(PROGRESS + stopped.id)
-    progress = {name: value for name, value in entry.value.items() if name != "never_had"} if entry else {}
+    progress = entry.value if entry else {}
     history = {name: value for name, value in progress.get("history", {}).items() if name not in _GRUDGES}
     job = replace(
         stopped,

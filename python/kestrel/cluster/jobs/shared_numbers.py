@@ -42,6 +42,7 @@ class Shared(NamedTuple):
 
 def shared_numbers(
     context: Context,
+    client: _native.StoreClient,
     files: Sequence[Held],
     rows: int,
     key: object,
@@ -84,10 +85,7 @@ def shared_numbers(
                         return ray.get(reply, timeout=_WORKER_SECONDS)
         return None
 
-    found, client = (
-        list(in_parallel(on_a_worker, range(len(questions)), max(1, len(workers)))),
-        context.config.store_client(),
-    )
+    found = list(in_parallel(on_a_worker, range(len(questions)), max(1, len(workers))))
     answers = [
         np.frombuffer(answer or _in_bucket(client, files, question, most, go_on), np.uint64)
         for question, answer in zip(questions, found, strict=True)

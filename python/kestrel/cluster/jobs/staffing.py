@@ -2,16 +2,21 @@
 
 from __future__ import annotations
 
+import logging
 import time
 from collections.abc import Callable, Collection, Mapping
+from functools import partial
 from typing import Any
 
 from kestrel import _native
+from kestrel.cluster.config import Config
 from kestrel.cluster.context import Context
 from kestrel.cluster.etcd import Entry, Get
 from kestrel.cluster.etcd.members import DESIRED_MEMBERS
 from kestrel.cluster.membership import HEAD_KEY, NODES
 from kestrel.runtime.failure_detector import FailureDetector, LiveNode
+
+log = logging.getLogger(__name__)
 
 #: In a cluster this large, the coordinator, a member of etcd or Ray's head is work enough for a core.
 NODES_FOR_A_WHOLE_CORE = 200
@@ -24,7 +29,7 @@ _LULL_SECONDS, _WAIT_SECONDS_MAX = 5, 50
 _NEARLY_ALL = 0.9
 #: How long a job that is taken over waits for most of its workers.
 _REJOIN_SECONDS = 5.0
-#: After a restart of the whole cluster, it waits for the disks that hold its work until none has returned for this long.
+#: If it waits for the disks that hold its work, it does so until none has returned for this long.
 _RETURN_LULL_SECONDS = 20.0
 _PING_SECONDS = 1.0
 
@@ -64,26 +69,69 @@ def may_hold_work(nodes: Collection[str], progress: Mapping[str, Any]) -> set[st
     return set(nodes).difference(progress.get("left", ()), progress.get("never_had", ()))
 
 
+def may_share_receipts(config: Config, nodes: Collection[str]) -> bool:
+    """Whether these nodes may hold both copies of a receipt.
+
+    The second copy goes to another host of the copyset, in another rack if racks are named. So this is false of one
+    host, of one rack, and of most losses that are scattered over a large cluster.
+    """
+    hosts = {config.nodes[name].host for name in nodes if name in config.nodes}
+    places = {(config.copyset(host), config.hosts[host].rack or host) for host in hosts}
+    return len({copyset for copyset, _ in places}) < len(places)
+
+
 def wait_for_disks(
     context: Context, detector: FailureDetector, progress: Entry, is_over: Callable[[], bool]
-) -> None:
+) -> bool:
     """Waits for the nodes that may hold the job's work, if this node has restarted since its last `progress`.
 
-    Machines do not boot in step, and a coordinator reads the receipts only once. A lease can outlast its machine, so only
-    a node that answers counts. It must have its worker too, or its regions would be copied to other nodes.
+    Machines do not boot in step, and a coordinator reads the receipts only once. Returns whether it has restarted.
     """
     own = context.etcd.get(NODES + context.node.name, fast=True)
     if not own or own.created < progress.modified:
-        return
+        return False
     had = may_hold_work(context.config.nodes, progress.value)
+    _wait_for_returns(context, detector, had, lambda away: not away or is_over())
+    return True
+
+
+def wait_for_receipts(
+    context: Context,
+    detector: FailureDetector,
+    progress: Mapping[str, Any],
+    is_over: Callable[[], bool],
+    answered: Collection[str],
+) -> bool:
+    """Waits while both copies of a receipt may be on nodes that have not `answered`. Returns whether it had to.
+
+    A missing receipt costs far more than its task. The tasks that were found idle after that one seem yet to run, and
+    their inputs have been deleted, so the regions of sound hosts are rebuilt too.
+    """
+    shares = partial(may_share_receipts, context.config)
+    silent = may_hold_work(context.config.nodes, progress).difference(answered)
+    if not shares(silent):
+        return False
+    log.warning("waiting for %s, which may hold the only receipts of some tasks", " ".join(sorted(silent)))
+    _wait_for_returns(context, detector, silent, lambda away: not shares(away) or is_over())
+    return True
+
+
+def _wait_for_returns(
+    context: Context, detector: FailureDetector, away: set[str], is_done: Callable[[set[str]], bool]
+) -> None:
+    """`is_done` is given the nodes that are still away.
+
+    A lease can outlast its machine, so only a node that answers counts as back. It must have its worker too, or its
+    regions would be copied to other nodes.
+    """
     lull, last_return = min(_RETURN_LULL_SECONDS, context.config.settings.stall_seconds / 2), time.monotonic()
-    while had and time.monotonic() - last_return < lull and not is_over():
+    while time.monotonic() - last_return < lull and not is_done(away):
         peers = [
-            live.member.peer for name, live in detector.live_nodes().items() if name in had and live.actor
+            live.member.peer for name, live in detector.live_nodes().items() if name in away and live.actor
         ]
         answers = detector.store.ping(peers, _PING_SECONDS)
         if returned := {name for (name, _), answered in zip(peers, answers, strict=True) if answered}:
-            had, last_return = had - returned, time.monotonic()
+            away, last_return = away - returned, time.monotonic()
         time.sleep(0.02)
 
 

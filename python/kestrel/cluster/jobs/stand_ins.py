@@ -2,6 +2,7 @@
 
 import contextlib
 import hashlib
+import math
 from collections.abc import Callable
 from dataclasses import replace
 from functools import cache
@@ -30,7 +31,7 @@ class WithoutRepeats:
     ) -> None:
         self._repeats, self._folder = Repeats(context, snapshot, is_over), folder
         self._repeats.check_row_numbers()
-        self._reader, self._client = self._repeats.reader, context.config.store_client()
+        self._reader, self._client = self._repeats.reader, self._repeats.reader.client
         self._takers = cache(lambda: takers(context.etcd))
         self._batches = {batch.name: batch for batch in snapshot.batches}
         shards = list(filter(None, in_parallel(self._stand_in, enumerate(snapshot.shards), _SHARDS_AT_ONCE)))
@@ -93,13 +94,15 @@ class WithoutRepeats:
                 self._takers.cache_clear()
                 return False
 
-            if not redundancy.is_met(
-                redundancy.fill(sorted(nodes.values(), key=lambda m: m.name not in file.nodes), give)
-            ):
-                raise UnavailableError(f"too few hosts can store {file.name}")
-            names = tuple(member.name for member in checksums)
-            return file._replace(size=len(data), checksum=min(checksums.values()), nodes=names), list(
-                checksums
-            )
+            every = sorted(nodes.values(), key=lambda m: m.name not in file.nodes)
+            sound = [
+                member for member in every if self._client.seconds_since_failure(member.peer) == math.inf
+            ]
+            for candidates in (sound, every):
+                holders = redundancy.fill(sorted(candidates, key=lambda m: m not in checksums), give)
+                if redundancy.is_met(holders):
+                    names = tuple(member.name for member in holders)
+                    return file._replace(size=len(data), checksum=checksums[holders[0]], nodes=names), holders
+            raise UnavailableError(f"too few hosts can store {file.name}")
 
         return self._reader.patiently(attempt)

@@ -13,7 +13,7 @@ from kestrel._native import StoreClient
 from kestrel.cluster import membership
 from kestrel.cluster.catalog import catalog, datasets, keys, records
 from kestrel.cluster.catalog.manifest import is_shard
-from kestrel.cluster.catalog.records import JOBS, Job
+from kestrel.cluster.catalog.records import COORDINATOR, JOBS, Job
 from kestrel.cluster.copy_check import ONE_COPY, Finding, Verdict, check_folder
 from kestrel.cluster.errors import Garbled, Unknown
 from kestrel.cluster.etcd import Clause, Etcd, Get
@@ -139,7 +139,8 @@ class _Attempt:
         folders = None if finding.verdict is Verdict.YES else self._batches_to_remake(job, report, finding)
         require_kept_columns(self._store, self._etcd, report)
         if folders is None:
-            return job
+            # A remake that has stopped would keep its batches, and go on showing as failed.
+            return self._give_up(again) if again and not (again.is_afresh or again.is_active) else job
         if again and (again.is_afresh or not (again.is_active or resumption.is_possible(self._etcd, again))):
             return self._give_up(again)
         return self._go_on_with(again) if again else self._queue(job, remakes_from=folders)
@@ -208,6 +209,11 @@ class _Attempt:
 
     def _queue(self, job: Job, remakes_from: list[str] | None = None) -> Job | None:
         request = self._request
+        if not remakes_from and (seat := self._etcd.get(COORDINATOR)) and "task_format" not in seat.value:
+            raise UnavailableError(
+                f"the coordinator runs an earlier release, which cannot replace the result of job {job.id}: "
+                "upgrade a control host, and run it again"
+            )
         again = Job(
             job.id + replacement.SUFFIX,
             job.dataset,

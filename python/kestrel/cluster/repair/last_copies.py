@@ -11,13 +11,14 @@ import time
 from collections.abc import Callable, Iterator
 
 from kestrel.cluster import membership
-from kestrel.cluster.catalog.copies import CopyList, Overtaken
+from kestrel.cluster.catalog.copies import CopyList, ListedFile, Overtaken
 from kestrel.cluster.catalog.manifest import DurableFile
 from kestrel.cluster.context import Context
 from kestrel.cluster.copy_check import ONE_COPY, CopyCheck, Verdict
 from kestrel.cluster.disk import Disk
 from kestrel.cluster.membership import has_stayed, present
 from kestrel.cluster.repair import health
+from kestrel.cluster.repair.held_orphans import HeldOrphans, OrphanCopies
 from kestrel.core.parallel import in_parallel
 from kestrel.runtime.member import Member
 
@@ -44,6 +45,10 @@ class LastCopies:
         self._keepers: dict[str, Member] = {}
         #: The paths of which this node has no good copy to give.
         self._lacking: set[str] = set()
+        self._orphans = HeldOrphans(
+            client.impatient(timeout=_READ_SHARE * seconds), self._etcd, Disk(context.node.dir)
+        )
+        self._orphan_folders: set[str] = set()
 
     def send(self) -> bool:
         """Makes a fresh pass over the node's files. True if it found them all safe, and so had nothing to do."""
@@ -72,12 +77,15 @@ class LastCopies:
         node = self._context.node
         self._etcd.txn()  # Through the log, so that the member which answers has every earlier write.
         folders = set(Disk(node.dir).folders())
-        return [
+        unknown = list(self._orphans.files())  # First, so that one which is adopted meanwhile is not missed.
+        known = [
             (folder, file)
             for folder, _, file in health.all_files(self._etcd)
             if node.name in file.nodes
             or (folder in folders and os.path.exists(node.dir / "files" / file.path(folder)))
         ]
+        self._orphan_folders = {folder for folder, _ in unknown} - {folder for folder, _ in known}
+        return known + [each for each in unknown if each[0] in self._orphan_folders]
 
     def _keepers_now(self) -> set[Member]:
         """The keepers with their present racks. One that has not stayed is given as it was."""
@@ -103,14 +111,17 @@ class LastCopies:
         here = self._context.membership.members().get(self._context.node.name)
         if here and not good:
             with contextlib.suppress(Overtaken):
-                good = self._check.make_safe(
-                    CopyList.read(self._etcd, folder, file), ONE_COPY, staying, [here]
-                )
+                good = self._check.make_safe(self._list_of(folder, file), ONE_COPY, staying, [here])
                 if not good and self._check.read_back(here, folder, file) is Verdict.LOST:
                     self._lacking.add(file.path(folder))
         if good:
             self._keepers[file.path(folder)] = good[0]
         return bool(good)
+
+    def _list_of(self, folder: str, file: DurableFile) -> ListedFile:
+        if folder in self._orphan_folders:
+            return OrphanCopies(self._orphans, folder, file)
+        return CopyList.read(self._etcd, folder, file)
 
 
 def _for_one_round(files: list[_File]) -> Iterator[_File]:

@@ -4,17 +4,22 @@ The job's side of this is in `crates/scheduler/src/notice.rs`. A node whose time
 """
 
 import contextlib
+import itertools
 import logging
 import math
 import time
+from functools import partial
 
 from kestrel import _native
+from kestrel.cluster import web
 from kestrel.cluster.catalog import catalog, records
+from kestrel.cluster.config import Config, Node
 from kestrel.cluster.context import Context
 from kestrel.cluster.etcd import Created, Etcd, Put
 from kestrel.cluster.membership import NODES
 from kestrel.cluster.redundancy import Redundancy
 from kestrel.cluster.repair.last_copies import LastCopies
+from kestrel.core.parallel import in_parallel
 from kestrel.errors import KestrelError
 from kestrel.runtime.member import RECEIPT_PREFIX, Member
 
@@ -24,6 +29,8 @@ log = logging.getLogger(__name__)
 _LOOK_SECONDS = 0.2
 #: While most hosts are stopping, an etcd that is silent for longer than this is taken to have stopped with them.
 _ELECTION_SECONDS_MAX = 10
+#: Of the hosts that are no members, so many are asked whether they run. The first are the control hosts.
+_ASKED_HOSTS = 16
 
 
 def hand_over(context: Context) -> bool:
@@ -38,7 +45,7 @@ def hand_over(context: Context) -> bool:
             log.warning("the hand-over is tried again: %s", error)
             failing_since = min(failing_since, time.monotonic())
             is_etcd_gone = time.monotonic() - failing_since > _ELECTION_SECONDS_MAX
-            if not leaver.staying() or (is_etcd_gone and leaver.is_cluster_stopping()):
+            if leaver.is_alone() or (is_etcd_gone and leaver.is_cluster_stopping()):
                 return True
         context.stop.wait(_LOOK_SECONDS)
     return False
@@ -81,9 +88,10 @@ class _Leaver:
         self._jobs: list[records.Job] | None = None
         #: The nodes that stayed when all files were last found to be safe.
         self._safe_with: set[str] = set()
+        self._awaited: list[str] = []
 
     def may_go(self) -> bool:
-        """Takes a step. True once no job needs the node and it has no last copy, or if no other node stays."""
+        """Takes a step. True once no job needs the node and it has no last copy, or if it `is_alone`."""
         etcd, node = self._etcd, self._node
         if not self._announced:
             self._announced = _announce(self._context)
@@ -92,7 +100,7 @@ class _Leaver:
             self._jobs = running_jobs(etcd)
         self._drained = catalog.draining(etcd)
         if not (staying := self.staying()):
-            return True
+            return self.is_alone()
         is_free = self.is_cluster_stopping() or all(
             has_released(etcd, job, node, self._announced) or _has_stopped(etcd, job) for job in self._jobs
         )
@@ -114,11 +122,36 @@ class _Leaver:
             if name != self._node and name not in self._drained and not member.notice_seconds
         }
 
+    def is_alone(self) -> bool:
+        """Whether no other node stays, or is about to join. After a restore, or an outage of etcd, all join anew."""
+        config, members = self._context.config, self._context.membership.members()
+        if self.staying():
+            return False
+        config = self._context.membership.topology().complete(config)
+        # Every member has notice or is drained. Such a host is not waited for, or two could wait for each other.
+        leaving = {self._context.node.host, *(member.host for member in members.values())}
+        nodes = (node for name, node in config.nodes.items() if name not in self._drained)
+        asked = list({node.host: node for node in nodes if node.host not in leaving}.values())[:_ASKED_HOSTS]
+        answers = in_parallel(partial(_is_running, config), asked, _ASKED_HOSTS)
+        awaited = [node.name for node in itertools.compress(asked, answers)]
+        if awaited and awaited != self._awaited:
+            log.info("%s waits for %s to join", self._node, " or ".join(awaited))
+        self._awaited = awaited
+        return not awaited
+
     def is_cluster_stopping(self) -> bool:
         """Whether most hosts are off or leaving. No job is waited for then."""
         nodes = self._context.membership.topology().complete(self._context.config).nodes
         hosts = {node.host for node in nodes.values() if node.name not in self._drained}
         return 2 * len({member.host for member in self.staying().values()}) < len(hosts)
+
+
+def _is_running(config: Config, node: Node) -> bool:
+    """A control host serves before its nodes have loaded."""
+    host = config.hosts[node.host]
+    return web.is_listening((node.address, node.metrics_port)) or (
+        host in config.control_hosts and web.is_listening((host.whereabouts, host.port))
+    )
 
 
 def _send_receipts(context: Context, folder: str, staying: dict[str, Member]) -> None:

@@ -155,25 +155,14 @@ class OrphanRepair:
         labelled = {entry.key.removeprefix(keys.LABELS) for entry in label_keys}
         lone += _lone_labels(shares, labelled, repair.members)
         due = self._past_their_grace(repair, lone)
-        sealed = orphans.once_sealed(shares)
-
-        @cache
-        def introduce(folder: str, target: Member) -> bool:
-            """False if it is an orphan no longer."""
-            reads = [Get(keys.label(folder)), Get(keys.orphan(folder), prefix=True, keys_only=True)]
-            label, reports = self._etcd.txn(then=reads, fast=True).reads
-            if reports:
-                value = label[0].value if label else None
-                labels.pass_on(repair.client, target.peer, folder, value, folder in sealed)
-            return bool(reports)
-
+        introduce_once = cache(partial(introduce, repair.client, self._etcd))
         for each in due:
             if is_outdated():
                 return
             if isinstance(each, LoneFile):
-                _copy(repair, each, introduce)
+                _copy(repair, each, introduce_once)
             else:
-                _copy_label(each, introduce)
+                _copy_label(each, introduce_once)
         if len(due) == len(lone) or not self._are_all_up(repair):
             self._passes_to_skip = _PASSES_SKIPPED
 
@@ -191,6 +180,16 @@ class OrphanRepair:
         self._since = {wait: self._since.get(wait, now) for wait in waits}
         due = {path for (path, grace), since in self._since.items() if now - since >= grace}
         return [file for file in lone if file.path in due]
+
+
+def introduce(client: _native.StoreClient, etcd: Etcd, folder: str, target: Member) -> bool:
+    """Gives `target` an orphan's label and mark. False if it is an orphan no longer."""
+    gets = [Get(keys.label(folder)), Get(keys.orphan(folder), prefix=True)]
+    label, shares = etcd.txn(then=gets, fast=True).reads
+    if is_orphan := bool(label or shares):
+        value = label[0].value if label else None
+        labels.pass_on(client, target.peer, folder, value, bool(orphans.once_sealed(shares)))
+    return is_orphan
 
 
 def _copy_label(label: _LoneLabel, introduce: Callable[[str, Member], bool]) -> None:

@@ -11,10 +11,9 @@ import time
 from collections.abc import Collection, Iterable, Mapping
 from dataclasses import dataclass
 from functools import cached_property
-from typing import Protocol
 
 from kestrel import _native
-from kestrel.cluster.catalog.copies import CopyList
+from kestrel.cluster.catalog.copies import CopyList, Listed
 from kestrel.cluster.catalog.manifest import Copies
 from kestrel.cluster.copy_check import ONE_COPY, CopyCheck
 from kestrel.cluster.disk import Disk, State
@@ -24,24 +23,6 @@ from kestrel.cluster.repair.holdings import Holding
 from kestrel.runtime.member import Member
 
 log = logging.getLogger(__name__)
-
-
-class Listed(Protocol):
-    """A file with the list of its copies. Its `str` is its path."""
-
-    @property
-    def checksum(self) -> str:
-        """What every copy must match."""
-
-    @property
-    def copies(self) -> Copies:
-        """The nodes that hold it."""
-
-    def prepare(self, target: Member) -> bool:
-        """Readies a node to take a copy. False if it is to be passed over."""
-
-    def add(self, holder: Member) -> None:
-        """Takes note of a new copy."""
 
 
 class Absences:

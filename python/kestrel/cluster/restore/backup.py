@@ -14,7 +14,7 @@ from collections.abc import Sequence
 from pathlib import Path
 
 from kestrel.cluster import topology
-from kestrel.cluster.catalog import keys, records
+from kestrel.cluster.catalog import generations, keys, records
 from kestrel.cluster.config import Config
 from kestrel.cluster.etcd import (
     Clause,
@@ -59,6 +59,8 @@ def backup(config: Config, file: Path) -> None:
 
     It is taken from a member whose records pass their checksums, and whose database a second member has too.
     """
+    if file.is_dir():
+        raise InputError(f"{file} is a folder; name the backup's file, such as {file / 'catalog.etcd'}")
     if not file.parent.is_dir():
         raise NotFoundError(f"there is no folder {file.parent}")
     etcd = gate.passed(config, connect(config))
@@ -137,7 +139,7 @@ def restore(config: Config, host: str, source: Path, without: Sequence[str], ove
         )
     latest = latest_generation(reports)
     racks = {each.name: each.rack for each in config.control_hosts if each.name not in retired - {host}}
-    hosts = successors(reports, host, [each.name for each in config.control_hosts], without, racks)
+    hosts = successors(reports, host, [each.name for each in config.control_hosts], without, racks, retired)
     etcd_members.require_known(config, hosts)
 
     registry, arguments = (
@@ -153,6 +155,7 @@ def restore(config: Config, host: str, source: Path, without: Sequence[str], ove
         )
         if not catalog.get("identity"):
             raise InputError(f"{source} is not a backup of this cluster; nothing was changed")
+        catalog.txn(then=[generations.history(catalog)[-1].note()], idempotent=True)
         _end_what_was_running(catalog)
         remind(config, catalog, reports)
         mark_unheard(catalog, every_node(config, catalog))
@@ -179,8 +182,10 @@ def settle_set_back(config: Config, etcd: Etcd, witness: Witness) -> Entry | Non
         guard = [Modified(keys.SET_BACK, set_back.modified if set_back else 0)]
         if is_news:
             log.warning("etcd has been set back, so jobs wait for the nodes: see `kestrel orphans`")
-            era = max(witness.recall()[0] + 1, int(time.time()))
-            etcd.txn(guard, [Put(keys.SET_BACK, {"era": era, "is_settled": False})], idempotent=True)
+            ended = generations.history(etcd)[-1]
+            era = max(witness.recall()[0] + 1, ended.number + 1, int(time.time()))
+            begun = Put(keys.SET_BACK, {"era": era, "is_settled": False})
+            etcd.txn(guard, [ended.note(), begun], idempotent=True)
         elif set_back and not set_back.value["is_settled"]:
             mark_unheard(etcd, every_node(config, etcd), guard)
             # Some may have been submitted since the restore, and so lack a batch that is an orphan.

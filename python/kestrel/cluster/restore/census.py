@@ -79,7 +79,7 @@ def doubt(config: Config, etcd: Etcd, *, is_host: bool = False) -> str | None:
         for host in catalog.unheard_hosts(etcd.list(keys.UNHEARD)):
             written_off.pop(host, None)
     written_off |= write_offs.by_host(published)
-    pledged = write_offs.by_host(pledges)
+    pledged = write_offs.still_pledged(pledges, published)
     with contextlib.closing(
         _hosts_that_know_nothing_newer(config, etcd, desired.value["generation"], is_host)
     ) as hosts:

@@ -15,6 +15,9 @@ from kestrel.io.kept import KEY_NAME, joinable
 from kestrel.io.kept_files import first_row_number
 from kestrel.results.own_points import matrix_of
 
+#: Marks vectors that are already of length 1. To scale them again would give the same rows another digest.
+_UNIT_VECTORS = "kestrel.unit-vectors"
+
 
 def as_ingested(folder: Path, batch: Batch) -> None:
     """Puts a whole batch's kept columns and named features beside its vectors, and leaves out the numbers that Kestrel gave its rows.
@@ -40,8 +43,9 @@ def as_ingested(folder: Path, batch: Batch) -> None:
         if is_numbered:
             rows = rows.drop_columns("id")
             rows = rows.rename_columns({KEY_NAME: "id"}) if batch.key == KEY_NAME else rows
-        if batch.has_default_ids:
-            rows = rows.replace_schema_metadata({matrix_mark.KEY: "true"})
+        marks = {matrix_mark.KEY: batch.has_default_ids, _UNIT_VECTORS: batch.metric == "cosine"}
+        if any(marks.values()):
+            rows = rows.replace_schema_metadata({key: "true" for key, holds in marks.items() if holds})
         pq.write_table(rows if is_numbered else _with_ids_in(rows, batch.id_type), path)
     for path in kept_files:
         path.unlink()

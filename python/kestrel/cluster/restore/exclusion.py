@@ -21,7 +21,7 @@ those very hosts have joined, and a catalog goes on only if it may at every size
 
 Of five hosts, a restore must work on the two that are no members of etcd, so three are too few to go on without those.
 But a rack of two has a member. So a member of three *pledges* to be part of a pair only once three hosts have joined,
-and the other three may go on without that pair. It notes and publishes its pledge as it does a write-off.
+and the other three may go on without that pair. So do the two spares, if they are that rack. Each notes and publishes its pledge as it does a write-off.
 
 These functions are pure, and `tests/cluster/restore/test_exclusion_model.py` checks them in every case.
 """
@@ -63,8 +63,13 @@ def hosts_to_go_on(hosts: int) -> int:
 
 
 def pledges(members: Collection[str], written_off: Collection[str], hosts: int) -> bool:
-    """Whether a member with this note pledges. It does not if it may have to be restored with only one other."""
+    """Whether a host with this note pledges. It does not if it may have to be restored with only one other."""
     return hosts == _PLEDGING_HOSTS and min(len(members), hosts - len(written_off)) >= _PLEDGED_MIN
+
+
+def must_spares_pledge(racks: Sequence[str]) -> bool:
+    """Whether the control hosts that are no members, which are in these racks, can be lost with one."""
+    return len(racks) > 1 and len({*racks}) == 1 and all(racks)
 
 
 def _without(pledged: Iterable[str], write_offs: WriteOffs) -> WriteOffs:
@@ -77,13 +82,13 @@ def is_small(hosts: int) -> bool:
     return hosts_to_begin(hosts) < hosts_to_go_on(hosts)
 
 
-def needs_a_person(left_out: Iterable[str], rosters: Iterable[Collection[str]], hosts: int) -> bool:
-    """Whether a restore may be the second of two that leave out each other's hosts, which no count would show.
+def needs_a_person(left_out: Iterable[str], rosters: Iterable[Collection[str]]) -> bool:
+    """Whether a restore may be the second of two that leave out each other's hosts. It matters if the cluster `is_small`.
 
     `rosters` are the members as each disk that takes part has them. Two restores that leave out only members
     have the spare hosts in common.
     """
-    return is_small(hosts) and not all({*left_out} <= {*members} for members in rosters)
+    return not all({*left_out} <= {*members} for members in rosters)
 
 
 def has_pair(hosts: Iterable[str], write_offs: WriteOffs) -> bool:

@@ -1,7 +1,8 @@
-"""Whether one stored batch without ids is another with rows added. An ingest sees that, unless a restore came between."""
+"""Whether one stored batch without ids has the rows of another. An ingest sees that, unless a restore came between."""
 
 import io
 from collections.abc import Iterator, Sequence
+from functools import lru_cache
 
 import numpy as np
 import pyarrow as pa
@@ -9,45 +10,54 @@ import pyarrow.parquet as pq
 
 from kestrel._native import Input, StoreClient, StoreError
 from kestrel.cluster import membership
-from kestrel.cluster.catalog.manifest import Batch, DurableFile, is_shard, row_mark
-from kestrel.cluster.catalog.row_runs import lies_within, mark_with_kept, row_hashes
+from kestrel.cluster.catalog.manifest import Batch, DurableFile, is_shard
+from kestrel.cluster.catalog.row_runs import lies_within, row_hashes
+from kestrel.cluster.catalog.row_sample import HashedRows
 from kestrel.cluster.etcd import Etcd
 from kestrel.cluster.failures import explain
 from kestrel.errors import UnavailableError
 from kestrel.io import inputs
 
 #: By folder. `adopt --all` may compare one batch with hundreds of others, and a sealed folder never changes.
-_running_sums: dict[str, np.ndarray] = {}
+_hashed: dict[str, HashedRows] = {}
 _CACHED_ROWS_MAX = 1 << 26
 
 
 class StoredBatch:
-    """Reads a batch without ids, which has these files."""
+    """Reads a batch that has these files. Only `kept_files` is for one with ids too."""
 
     def __init__(self, client: StoreClient, etcd: Etcd, batch: Batch, files: Sequence[DurableFile]) -> None:
         self._client, self._etcd, self._folder, self._files = client, etcd, batch.folder, sorted(files)
+        self._row_hashes = lru_cache(2)(lambda file: row_hashes(io.BytesIO(self._fetch(file))))
 
     def holds(self, part: Batch) -> bool:
-        """Whether the smaller batch `part` is a run of its rows."""
-        if (sums := _running_sums.get(self._folder)) is None:
+        """Whether `part` is a run of its rows, or has nearly all of its own among them."""
+        if (hashed := _hashed.get(self._folder)) is None:
             shards = (self._points(file) for file in self._files if is_shard(file))
             hashes = b"".join([bytes(8), *(shard.hash_vectors(0, shard.rows) for shard in shards)])
-            if sum(map(len, _running_sums.values())) > _CACHED_ROWS_MAX:
-                _running_sums.clear()
-            sums = _running_sums[self._folder] = np.frombuffer(hashes, np.uint64).cumsum()
-        return lies_within(part, sums, self._mark)
+            if sum(len(each.sums) for each in _hashed.values()) > _CACHED_ROWS_MAX:
+                _hashed.clear()
+            hashed = _hashed[self._folder] = HashedRows(np.frombuffer(hashes, np.uint64).cumsum())
+        is_smaller = part.points < len(hashed.sums) - 1
+        return (is_smaller and lies_within(part, hashed.sums, self)) or hashed.have_most_of(part.sample, self)
 
-    def _mark(self, start: int, stop: int) -> str:
+    def digest(self, start: int, stop: int) -> str:
+        """See `Runs`."""
         total = sum(
             self._points(file).digest_under(first, np.zeros(end - first, np.uint64))
             for file, first, end in self._runs(start, stop, in_shards=True)
         )
-        digest = f"{total % 2**128:032x}"
-        kept = [
-            int(row_hashes(io.BytesIO(self._fetch(file)))[first:end].sum())
-            for file, first, end in self._runs(start, stop, in_shards=False)
-        ]
-        return mark_with_kept(digest, sum(kept) % 2**64) if kept else row_mark(digest)
+        return f"{total % 2**128:032x}"
+
+    def kept_hashes(self, start: int, stop: int) -> np.ndarray:
+        """See `Runs`."""
+        runs = self._runs(start, stop, in_shards=False)
+        pieces = (self._row_hashes(file)[first:end] for file, first, end in runs)
+        return np.concatenate([np.zeros(0, np.uint64), *pieces])
+
+    def kept_files(self) -> Iterator[bytes]:
+        """Its files of kept columns."""
+        return (self._fetch(file) for file in self._files if not is_shard(file))
 
     def _runs(self, start: int, stop: int, *, in_shards: bool) -> Iterator[tuple[DurableFile, int, int]]:
         """Each file of that kind that has some of these rows, and where in it they start and stop."""

@@ -19,8 +19,9 @@ from pathlib import Path
 from kestrel._native import StoreError
 from kestrel.cluster import membership
 from kestrel.cluster.catalog import admission, catalog, datasets, keys
-from kestrel.cluster.catalog.manifest import Batch, DurableFile, Manifest, Result
+from kestrel.cluster.catalog.manifest import Batch, DurableFile, Manifest, Result, is_shard
 from kestrel.cluster.catalog.records import ACTIVE
+from kestrel.cluster.catalog.stored_times import StoredTimes
 from kestrel.cluster.config import Config
 from kestrel.cluster.etcd import Clause, Delete, Entry, Etcd, Exists, Get, Modified, Put
 from kestrel.cluster.failures import explain, is_loss
@@ -169,7 +170,7 @@ def _adopt_batch(
     ordinals.place_later_ingests(etcd, dataset)
     if isinstance(room := admission.admit(etcd, dataset, candidate), Batch):
         raise _overtaken(manifest)
-    ordinal = batch.ordinal or ordinals.for_orphan(etcd, dataset, batch, room.ordinal)
+    ordinal = batch.ordinal or ordinals.Places(etcd, dataset).for_orphan(batch, room.ordinal)
     writes = room.filling(replace(batch, ordinal=ordinal), manifest)
     _record(etcd, folder, manifest, room.conditions, [*writes, Put(keys.adopted(dataset), folder)])
     names = ", ".join(conflict.name for conflict in conflicts)
@@ -178,25 +179,58 @@ def _adopt_batch(
 
 def _candidate(config: Config, etcd: Etcd, batch: Batch, manifest: Manifest) -> admission.Candidate:
     client = config.store_client()
+    removed = {entry.key for entry in etcd.list(keys.removed(batch.folder.rpartition("-")[0]))}
+    own_keys = {*catalog.content_keys("", batch)}
 
     def overlap(other: Batch) -> str | None:
-        lack_ids = batch.lacks_ids and other.lacks_ids
-        if not lack_ids or other.generation == batch.generation or other.points == batch.points:
+        if not (batch.lacks_ids and other.lacks_ids):
             return None
-        # One from the backup was there at the orphan's ingest, or has been dropped and may have no files.
-        if other.generation < batch.generation and not etcd.get(keys.stray(other.folder), fast=True):
-            return None
+        is_in_backup = other.generation < batch.generation and not etcd.get(
+            keys.stray(other.folder), fast=True
+        )
+        if other.generation == batch.generation or is_in_backup:
+            # The later ingest was compared with the earlier, unless that had been dropped to make way for it.
+            part, whole = sorted([other, batch], key=lambda each: each.ordinal)
+            if keys.removed(part.folder) not in removed and own_keys.isdisjoint(
+                catalog.content_keys("", other)
+            ):
+                return None
+        else:
+            part, whole = sorted([batch, other], key=lambda each: each.points)
         from kestrel.cluster.restore.grown import StoredBatch  # It loads Arrow.
 
-        smaller, larger = sorted([batch, other], key=lambda each: each.points)
-        files = manifest.files if larger is batch else catalog.locate(etcd, larger.folder)
+        files = manifest.files if whole is batch else catalog.locate(etcd, whole.folder)
         if not all(file.nodes for file in files):  # No job can read it, so nothing counts twice.
             return None
-        return admission.IN_PART if StoredBatch(client, etcd, larger, files).holds(smaller) else None
+        return admission.IN_PART if StoredBatch(client, etcd, whole, files).holds(part) else None
+
+    def kept_files(other: Batch) -> Iterator[bytes]:
+        from kestrel.cluster.restore.grown import StoredBatch  # It loads Arrow.
+
+        files = manifest.files if other is batch else _kept_files_on_disks(config, etcd, other)
+        return StoredBatch(client, etcd, other, files).kept_files()
 
     return admission.Candidate(
-        batch, by_position=True, checks_ids=not batch.is_of_earlier_release, overlap=overlap
+        batch,
+        by_position=True,
+        checks_ids=not batch.is_of_earlier_release,
+        overlap=overlap,
+        times_fit=StoredTimes(kept_files).fit,
     )
+
+
+def _kept_files_on_disks(config: Config, etcd: Etcd, batch: Batch) -> list[DurableFile]:
+    """Those of a live batch, with the nodes that have them now. Raises if a node that is down may have another."""
+    members, folder = membership.members(etcd), batch.folder
+    held = _holders(config, members, folder, members)
+    listed = [file for file in catalog.locate(etcd, folder) if not is_shard(file)]
+    files = [file._replace(nodes=tuple(held[file.path(folder), file.checksum])) for file in listed]
+    holders = (node for file in listed for node in file.nodes)
+    if not all(file.nodes for file in files) and (down := _down(config, etcd, members, holders)):
+        raise UnavailableError(
+            f"the kept times of batch {batch.name} must be read first, and may be on {down}, now down: {_START_OR_RETIRE}"
+        )
+    return [file for file in files if file.nodes]
 
 
 def _adopt_job(

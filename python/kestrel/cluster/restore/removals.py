@@ -10,6 +10,7 @@ Every holder may be down at the time, so one node of each control host notes the
 import contextlib
 import os
 import threading
+from collections import defaultdict
 from collections.abc import Callable, Collection, Iterable
 from pathlib import Path
 
@@ -22,6 +23,9 @@ from kestrel.core.files import sync
 _REMEMBERED_MAX = 10_000
 #: Each takes two of a transaction's 128 operations.
 _FOLDERS_AT_ONCE = 60
+#: By a node's folder of notes, those that its disk has yet to take. They outlast the node's stay among the members.
+_unsaved: defaultdict[Path, set[str]] = defaultdict(set)
+_lock = threading.Lock()
 
 
 def was_removed(etcd: Etcd, folder: str) -> bool:
@@ -39,13 +43,14 @@ class Removals:
         self._has_reported = False
         #: The sealed folders of the whole cluster, when `follow` last looked.
         self._sealed: set[str] = set()
-        #: The folders whose notes the disk has yet to take.
-        self._unsaved: set[str] = set()
-        self._lock = threading.Lock()
+        #: The revision of `keys.LAST_REMOVAL` at which it last looked for discarded orphans, and those that it found.
+        self._strays_seen: int | None = None
+        self._discarded_strays: set[str] = set()
+        self._unsaved = _unsaved[self._dir]
 
     def note(self, *folders: str) -> None:
         """A disk that cannot take the note must still be cleared, so each later call tries again."""
-        with self._lock, contextlib.suppress(OSError):
+        with _lock, contextlib.suppress(OSError):
             self._unsaved.update(folder for folder in folders if not os.path.exists(self._path(folder)))
             if self._unsaved:
                 self._dir.mkdir(exist_ok=True)
@@ -64,6 +69,19 @@ class Removals:
         if sealed and not self._sealed:
             self._seen = None
         self._sealed = sealed
+        self._note_discarded_orphans()
+
+    def _note_discarded_orphans(self) -> None:
+        """A discarded orphan needs a look of its own, since it has no manifest that could vanish."""
+        if (latest := self._latest_removal()) != self._strays_seen:
+            (found,) = self._etcd.txn(then=[Get(keys.STRAYS, prefix=True, keys_only=True)], fast=True).reads
+            strays = {entry.key.removeprefix(keys.STRAYS) for entry in found}
+            self.note(*(new := self._having(keys.discarded, strays - self._sealed - self._discarded_strays)))
+            self._discarded_strays |= new
+            self._strays_seen = latest
+
+    def _latest_removal(self) -> int:
+        return entry.modified if (entry := self._etcd.get(keys.LAST_REMOVAL, fast=True)) else 0
 
     def _having(self, key: Callable[[str], str], folders: Iterable[str]) -> set[str]:
         gets, found = [Get(key(folder), keys_only=True) for folder in folders], set[str]()
@@ -75,7 +93,7 @@ class Removals:
     def forget(self, folders: Iterable[str]) -> None:
         """For orphans that have been adopted."""
         for folder in folders:
-            with self._lock:
+            with _lock:
                 self._unsaved.discard(folder)
             self._unlink(folder)
             self._seen = None  # It may have been adopted as dropped.
@@ -83,8 +101,7 @@ class Removals:
     def note_drops(self, here: set[str]) -> None:
         """Notes the dropped batches among these folders and those that it follows, and forgets the oldest notes."""
         self.note()
-        latest = entry.modified if (entry := self._etcd.get(keys.LAST_REMOVAL, fast=True)) else 0
-        if latest == self._seen:
+        if (latest := self._latest_removal()) == self._seen:
             return
         here = here | self._sealed
         (dropped,) = self._etcd.txn(then=[Get(keys.DROPPED, prefix=True, keys_only=True)], fast=True).reads

@@ -76,8 +76,8 @@ class RollCall:
             self._publish(etcd, old, new, Modified(WRITTEN_OFF + self._me, own[0].modified if own else 0))
         elif not left_out:
             self._is_note_current = True
-        elif not any(terms["needs_a_person"] for terms in left_out.values()):
-            self._begin(etcd, list(left_out), published)
+        else:
+            self._begin(etcd, left_out, published)
 
     def _survey(self, etcd: Etcd, old: Note, published: exclusion.WriteOffs) -> Note:
         """Whom to write off now. A host whose first node has joined need not be asked."""
@@ -89,20 +89,29 @@ class RollCall:
         others = self._nodes.keys() - {self._me}
         absent = others - drained - {found[0].value["host"] for found in joined if found}
         written_off = drained | (absent - ask_notes(self._config, absent).keys())
+        noted = old.retired
         if self._me in old.written_off - written_off:
-            witnesses = [
-                note for note in ask_notes(self._config, others).values() if self._me not in note.retired
-            ]
-            if len(witnesses) < _WITNESSES_OF_A_RETURN:
+            notes = ask_notes(self._config, others).values()
+            if sum(self._me not in note.retired for note in notes) < _WITNESSES_OF_A_RETURN:
                 written_off.add(self._me)
+            # It may have lost its note, and after a restore only the others' notes say who is retired.
+            noted |= {host for note in notes for host in note.retired & drained}
         # A restored catalog has no note of a host that has been off ever since, and that stays as it was.
-        retired = frozenset(host for host in drained if host in published.get(host, old.retired))
+        # So it does if the backup is from before the drain, since its own disk still writes it off.
+        retired = (noted - published.keys()) | {host for host in drained if host in published.get(host, ())}
         members = desired.value["hosts"] if self._me in desired.value["hosts"] else ()
-        hosts, sizes = frozenset(topology.read(etcd).hosts), by_host(etcd.list(COUNTS_BY, fast=True))
+        racks, sizes = topology.read(etcd).racks, by_host(etcd.list(COUNTS_BY, fast=True))
+        hosts, spares = frozenset(racks), [racks[host] for host in racks.keys() - desired.value["hosts"]]
         up_to_date = frozenset(host for host, size in sizes.items() if size >= len(hosts) > 0)
-        pledged = [self._me] if exclusion.pledges(members, written_off, len(hosts)) else []
+        beside = desired.value["hosts"] if exclusion.must_spares_pledge(spares) else members
+        pledged = [self._me] if exclusion.pledges(beside, written_off, len(hosts)) else []
         return Note(
-            frozenset(written_off), retired, frozenset(members), hosts, up_to_date, frozenset(pledged)
+            frozenset(written_off),
+            frozenset(retired),
+            frozenset(members),
+            hosts,
+            up_to_date,
+            frozenset(pledged),
         )
 
     def _publish(self, etcd: Etcd, old: Note, new: Note, is_latest: Clause) -> None:
@@ -119,8 +128,12 @@ class RollCall:
             self._file.write(new)
             self._is_note_current = True  # Or it has just written itself off, which covers whatever it lacks.
 
-    def _begin(self, etcd: Etcd, left_out: list[str], published: exclusion.WriteOffs) -> None:
+    def _begin(self, etcd: Etcd, left_out: dict[str, dict], published: exclusion.WriteOffs) -> None:
         hosts = topology.whole(self._config, etcd).hosts.keys()
+        # By the very count that gives up the others below. The restoring host's file may have had more hosts.
+        is_small = exclusion.is_small(len(hosts))
+        if is_small and any(terms["needs_a_person"] for terms in left_out.values()):
+            return
         joined = {node.host for node in membership.members(etcd).values()}
         # A host may have lost its disk since it told this catalog, and have gone back to the old one.
         notes = ask_notes(self._config, published.keys() & self._nodes.keys())
@@ -129,7 +142,7 @@ class RollCall:
         pledged = [host for host, note in notes.items() if note.pledged]
         if exclusion.may_begin_by_own_counts(written_off, joined, counted_by, pledged):
             writes = [Delete(LEFT_OUT, prefix=True)]
-            if exclusion.is_small(len(hosts)):
+            if is_small:
                 writes = [write for host in left_out for write in give_up(host)]
             for host in left_out:
                 if sizes := [len(note.hosts) for note in notes.values() if host in note.up_to_date]:

@@ -9,6 +9,7 @@ it is the later ingest, or `adopt` has read it through, and it has not lost a fi
 import contextlib
 from collections.abc import Iterator
 
+from kestrel.cluster import membership
 from kestrel.cluster.catalog import catalog, keys
 from kestrel.cluster.catalog.manifest import Batch, DurableFile, Manifest, is_shard
 from kestrel.cluster.etcd import Etcd, Get, Modified, Put
@@ -70,8 +71,10 @@ def note_drop(etcd: Etcd, dataset: str, batches: list[Batch]) -> None:
 
 
 def _has_lost_a_file(etcd: Etcd, batch: Batch) -> bool:
+    """A node that is down stays among a file's holders, however dead it is."""
     with contextlib.suppress(NotFoundError):  # Someone else has just dropped it.
-        return not all(file.nodes for file in catalog.locate(etcd, batch.folder))
+        up = membership.members(etcd).keys()
+        return any(up.isdisjoint(file.nodes) for file in catalog.locate(etcd, batch.folder))
     return False
 
 

@@ -101,6 +101,13 @@ def still_left_out(entries: Iterable[Entry], at_restore: Iterable[Entry]) -> dic
     return by_host(entries) if had_room else {}
 
 
+def still_pledged(pledges: Iterable[Entry], published: Iterable[Entry]) -> set[str]:
+    """A pledge is written with its host's write-offs. If those have been written since without it, it is void."""
+    revisions = {entry.key.removeprefix(WRITTEN_OFF): entry.modified for entry in published}
+    made = {entry.key.removeprefix(PLEDGED): entry.modified for entry in pledges}
+    return {host for host, revision in made.items() if revision == revisions.get(host)}
+
+
 def of_newcomers(config: Config, at_restore: Iterable[Entry]) -> dict[str, list[str]]:
     """A host that was appended has no note until it has told the catalog of one, and so has written off itself."""
     older = {host for entry in at_restore for host in entry.value}
@@ -132,7 +139,7 @@ def leave_out(config: Config, catalog: Etcd, without: Sequence[str], reports: di
     catalog.txn(then=[*forgotten, Put(AT_RESTORE, hosts)], idempotent=True)
     if not exclusion.could_run_a_catalog(left_out := {*hosts} & {*without}):
         return
-    is_doubtful = exclusion.needs_a_person(left_out, _rosters(config, reports), len(config.hosts))
+    is_doubtful = exclusion.needs_a_person(left_out, _rosters(config, reports))
     terms = {"needs_a_person": is_doubtful and not left_out <= _already_left_out(config)}
     catalog.txn(then=[Put(LEFT_OUT + host, terms) for host in left_out], idempotent=True)
 
@@ -153,10 +160,11 @@ def _already_left_out(config: Config) -> set[str]:
     A restore that leaves out only those, such as one that is repeated, takes no risk that was not taken before.
     """
     try:
-        gets = [Get(LEFT_OUT, True), Get(WRITTEN_OFF, True)]
-        left_out, published = map(by_host, connect(config, patience=_REPLACED_SECONDS).txn(then=gets).reads)
+        gets = [Get(LEFT_OUT, True), Get(AT_RESTORE), Get(WRITTEN_OFF, True)]
+        entries, at_restore, notes = connect(config, patience=_REPLACED_SECONDS).txn(then=gets).reads
     except (UnavailableError, Rejected):
         return set()
+    left_out, published = still_left_out(entries, at_restore), by_host(notes)
     if any(terms["needs_a_person"] for terms in left_out.values()):
         return set()
     return {*left_out, *(host for host, written_off in published.items() if host in written_off)}

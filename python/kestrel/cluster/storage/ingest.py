@@ -1,7 +1,7 @@
 """From a client's points to an acknowledged batch."""
 
 import contextlib
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from dataclasses import replace
 from datetime import UTC, datetime
 from functools import partial
@@ -11,6 +11,7 @@ from kestrel import _native
 from kestrel.cluster.catalog import admission, catalog, datasets, keys, summary
 from kestrel.cluster.catalog.admission import Candidate
 from kestrel.cluster.catalog.manifest import Batch, DurableFile, Manifest, is_shard
+from kestrel.cluster.catalog.stored_times import StoredTimes
 from kestrel.cluster.config import Config
 from kestrel.cluster.errors import Unknown
 from kestrel.cluster.etcd import Etcd, Session
@@ -98,7 +99,7 @@ def ingest(
                         dataset, [] if live else orphans, offer.candidate
                     ):
                         raise error
-                    acknowledgement = _add(config, etcd, offer, upload, progress)
+                    acknowledgement = _add(config, session, offer, upload, progress)
                 except FolderLost:
                     continue
                 except admission.Unmatched:  # Another batch has come since this input was matched.
@@ -158,8 +159,9 @@ def _in_known_types(dataset: str, batches: list[Batch], source: Source) -> Sourc
     from kestrel.io import drift
     from kestrel.io.kept import KeptColumns, types_of
 
-    types = drift.with_fractions(drift.widest(batch.kept for batch in batches), kept.schema, kept.pieces)
-    types = drift.widened(types, types_of(kept.schema))
+    known = [batch.kept for batch in batches]
+    types = drift.with_fractions(drift.widest(known), kept.schema, kept.pieces)
+    types = drift.without_fractions(drift.widened(types, types_of(kept.schema), known), known, kept.pieces)
     if types_of(schema := drift.schema_in(kept.schema, types)) == types_of(kept.schema):
         return source
     cast = partial(drift.piece_in, types=types, owner=f"dataset {dataset}")
@@ -216,6 +218,8 @@ def _validated(
         first_row=rows.first_row,
         last_row=rows.last_row,
         parts=rows.parts,
+        sample=rows.sample,
+        first_rows=rows.first_rows,
         has_default_ids=source.has_default_ids or any(matrix_mark.is_marked(path) for path, _ in files[:1]),
         feed_stamp=feed_stamp,
     )
@@ -226,9 +230,11 @@ def _validated(
 
 
 def _add(
-    config: Config, etcd: Etcd, offer: _Offer, upload: Upload, progress: Callable[[int], None]
+    config: Config, session: Session, offer: _Offer, upload: Upload, progress: Callable[[int], None]
 ) -> Acknowledgement:
-    is_open, unanswered = True, None
+    etcd, is_open, unanswered = session.etcd, True, None
+    times = StoredTimes(partial(_kept_files, config, etcd, config.store_client(), offer))
+    offer = offer._replace(candidate=offer.candidate._replace(times_fit=times.fit))
     room = admission.admit(etcd, offer.dataset, offer.candidate)
     while not isinstance(room, Batch):
         if not is_open:
@@ -236,6 +242,7 @@ def _add(
             raise unanswered or FolderLost
         try:
             files = _stored(offer, upload, progress)
+            admission.offer(etcd, offer.dataset, offer.candidate.batch, upload.folder, session.id)
             # Other ingests have landed meanwhile, and this one takes its place after them.
             if isinstance(room := admission.admit(etcd, offer.dataset, offer.candidate), Batch):
                 break
@@ -276,6 +283,17 @@ def _add(
     return Acknowledgement(room, is_new=room.folder == upload.folder)
 
 
+def _kept_files(
+    config: Config, etcd: Etcd, client: _native.StoreClient, offer: _Offer, batch: Batch
+) -> Iterator[bytes]:
+    """The files of kept columns of the offer's batch, or of a live one."""
+    if batch is offer.candidate.batch:
+        return (path.read_bytes() for path, _ in offer.kept.files)
+    remedy = "drop it, or keep to its unit of time"
+    folder = SealedFolder(config, etcd, batch.folder, f"batch {batch.name}", remedy, client)
+    return (folder.fetch(file) for file in folder.files if not is_shard(file))
+
+
 def _stored(offer: _Offer, upload: Upload, progress: Callable[[int], None]) -> list[DurableFile]:
     files = upload.store(progress, offer.kept.files, offer.id_offset)
     offer.source.points.check_unchanged()
@@ -309,7 +327,11 @@ def _confirm_repeat(config: Config, etcd: Etcd, offer: _Offer, twin: Batch, scra
             from kestrel.io.drift import file_in
 
             stored = (file_in(data, offer.kept.types, "the input") for data in stored)
-        if column := kept_files.changed_column(offer.kept, stored):
+        try:
+            column = kept_files.changed_column(offer.kept, stored)
+        except InputError:  # The input's types cannot hold the twin's values.
+            column = " or ".join(name for name, kind in twin.kept.items() if kind != offer.kept.types[name])
+        if column:
             raise ConflictError(
                 f"these points are batch {twin.name}, which has other values of {column}; to correct them, {remedy}"
             )

@@ -1,14 +1,12 @@
 """Finds an input's rows in a batch that has them under other numbers. Only digests are compared."""
 
 import itertools
-import os
-import tempfile
 from functools import cached_property, lru_cache
 from typing import TYPE_CHECKING
 
 from kestrel.cluster.catalog.admission import IN_PART
 from kestrel.cluster.catalog.manifest import Batch, row_mark
-from kestrel.cluster.catalog.row_runs import FEW_ROWS, ROWS_AT_ONCE, lies_within, mark_with_kept, row_hashes
+from kestrel.cluster.catalog.row_runs import FEW_ROWS, lies_within, mark_of, row_hashes, scratch_array
 from kestrel.core.parallel import in_parallel
 from kestrel.core.result_format import ENGINE_ID_TYPE
 from kestrel.io import kept_files
@@ -17,8 +15,10 @@ from kestrel.io.source import Source
 if TYPE_CHECKING:
     import numpy as np
 
+    from kestrel.cluster.catalog.row_sample import HashedRows
+
 #: A batch's record has the marks of so many of its files, the largest. Every ingest reads all records.
-_PARTS_MAX = 16
+_PARTS_MAX = 256
 #: An earlier release did not record the files, so this many sets of the input's files are tried.
 _SUBSETS_MAX = 1 << 17
 _THREADS = 4
@@ -44,24 +44,37 @@ class Rows:
         """See `Batch`."""
         if not self._lacks_ids:
             return ()
-        marks = dict.fromkeys([self._mark(0, self._points.rows), *self._file_marks])
+        marks = dict.fromkeys([mark_of(self, 0, self._points.rows), *self._file_marks])
         return tuple(mark for mark in marks if mark != row_mark(self.keyed_digest))[:_PARTS_MAX]
 
     @cached_property
     def first_row(self) -> str:
         """See `Batch`."""
-        return self._mark(0, 1) if self._lacks_ids else ""
+        return mark_of(self, 0, 1) if self._lacks_ids else ""
+
+    @cached_property
+    def first_rows(self) -> str:
+        """See `Batch`."""
+        return mark_of(self, 0, min(self._points.rows, FEW_ROWS)) if self._lacks_ids else ""
 
     @cached_property
     def last_row(self) -> str:
         """See `Batch`."""
-        return self._mark(self._points.rows - 1, self._points.rows) if self._lacks_ids else ""
+        return mark_of(self, self._points.rows - 1, self._points.rows) if self._lacks_ids else ""
+
+    @property
+    def sample(self) -> str:
+        """See `Batch`."""
+        return self._hashed.sample(self) if self._lacks_ids else ""
 
     def overlap(self, batch: Batch) -> str | None:
         """Does `Candidate.overlap`."""
         if self._lacks_ids and batch.lacks_ids:
             shares_a_file = not self._file_marks.keys().isdisjoint(batch.row_marks)
-            return IN_PART if shares_a_file or self._has_grown_from(batch) else None
+            is_found = (
+                shares_a_file or self._has_grown_from(batch) or self._hashed.have_most_of(batch.sample, self)
+            )
+            return IN_PART if is_found else None
         if batch.points != self._points.rows:
             return None
         if self.keyed_digest:
@@ -76,28 +89,24 @@ class Rows:
         """Whether the input is the batch with rows added before or after it, or an earlier release's with files added."""
         if batch.points >= self._points.rows:
             return False
-        return lies_within(batch, self._running_sums, self._mark) or (
+        return lies_within(batch, self._hashed.sums, self) or (
             not batch.first_row and int(batch.keyed_digest, 16) in self._of_fewer_files
         )
 
     @cached_property
-    def _running_sums(self) -> "np.ndarray":
-        """The low half of the digest of the first n vectors, for every n. Two of them differ by that of the rows between."""
+    def _hashed(self) -> "HashedRows":
+        """Its sums are the low half of the digest of the first n vectors. Two of them differ by that of the rows between."""
         import numpy as np
 
+        from kestrel.cluster.catalog.row_sample import HashedRows
+
         rows, step = self._points.rows, self._points.shard_rows // _THREADS
-        if rows <= ROWS_AT_ONCE:
-            sums = np.zeros(rows + 1, np.uint64)
-        else:
-            with tempfile.TemporaryFile() as file:
-                # A full disk must show here, since a write through the map would end the process.
-                os.posix_fallocate(file.fileno(), 0, 8 * (rows + 1))
-                sums = np.memmap(file, np.uint64, "r+")
+        sums = scratch_array(rows + 1)
         starts = range(0, rows, step)
         runs = in_parallel(lambda at: self._points.hash_vectors(at, min(at + step, rows)), starts, _THREADS)
         for at, hashes in zip(starts, runs, strict=True):
             sums[at + 1 : at + 1 + step] = np.frombuffer(hashes, np.uint64).cumsum() + sums[at]
-        return sums
+        return HashedRows(sums)
 
     @cached_property
     def _of_fewer_files(self) -> set[int]:
@@ -107,20 +116,20 @@ class Rows:
         whole = sum(digests)
         return {(whole - sum(some)) % 2**128 for some in itertools.islice(late, _SUBSETS_MAX)}
 
-    def _mark(self, start: int, stop: int) -> str:
-        """Stands for these rows. A few vectors may recur by themselves, so their kept values count too."""
-        digest = self._digest_of(self._files if stop - start == self._points.rows else [(start, stop)])
-        if self._kept.files and stop - start <= FEW_ROWS:
-            return mark_with_kept(digest, self._kept_hash(start, stop))
-        return row_mark(digest)
+    def digest(self, start: int, stop: int) -> str:
+        """See `Runs`."""
+        return self._digest_of(self._files if stop - start == self._points.rows else [(start, stop)])
 
-    def _kept_hash(self, start: int, stop: int) -> int:
-        total, first = 0, 0
+    def kept_hashes(self, start: int, stop: int) -> "np.ndarray":
+        """See `Runs`."""
+        import numpy as np
+
+        pieces, first = [np.zeros(0, np.uint64)], 0
         for path, rows in self._kept.files:
             if start < first + rows and first < stop:
-                total += int(self._row_hashes(path)[max(0, start - first) : stop - first].sum())
+                pieces.append(self._row_hashes(path)[max(0, start - first) : stop - first])
             first += rows
-        return total % 2**64
+        return np.concatenate(pieces)
 
     def _has_rows_of(self, batch: Batch, key: str) -> bool:
         return bool(batch.keyed_digest) and batch.keyed_digest == self._digest_under(key)
@@ -141,7 +150,9 @@ class Rows:
 
     @cached_property
     def _file_marks(self) -> dict[str, None]:
-        marks = {rows: self._mark(*rows) for rows in sorted(self._files)}  # Each kept file is then read once.
+        marks = {
+            rows: mark_of(self, *rows) for rows in sorted(self._files)
+        }  # Each kept file is then read once.
         return dict.fromkeys(marks[rows] for rows in self._files)
 
     def _digest_under(self, key: str) -> str:

@@ -5,7 +5,7 @@ import copy
 import threading
 import time
 from collections import defaultdict
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from functools import partial
 from itertools import chain
 from typing import TypeVar
@@ -37,10 +37,21 @@ BATCH_REMEDY = "repeat that batch's `kestrel ingest`, which stores it again"
 class SealedFolder:
     """The files of one batch or result. Threads may share it."""
 
-    def __init__(self, config: Config, etcd: Etcd, folder: str, owner: str, remedy: str):
-        """`owner` and `remedy` word the error for a file that is lost."""
-        self.folder = folder
-        self._etcd, self.client, self._owner, self._remedy = etcd, config.store_client(), owner, remedy
+    def __init__(
+        self,
+        config: Config,
+        etcd: Etcd,
+        folder: str,
+        owner: str,
+        remedy: str,
+        client: _native.StoreClient | None = None,
+    ):
+        """`owner` and `remedy` word the error for a file that is lost.
+
+        A reader of several folders gives them one `client`, since that is what remembers a silent node.
+        """
+        self.folder, self.client = folder, client or config.store_client()
+        self._etcd, self._owner, self._remedy = etcd, owner, remedy
         self._refreshing, self._refreshed = threading.Lock(), float("-inf")
         self._outage: UnavailableError | None = None
         self._refresh()
@@ -185,8 +196,8 @@ class SealedFolder:
         """Its holders that run, the likeliest to answer first."""
         members, failing = self._members, self._failing
         running = [members.get(node) or failing.get(node) for node in file.nodes]
-        peers = [node.peer for node in running if node]
-        return sorted(peers, key=lambda peer: (peer[0] in failing, self.client.suspects(peer)))
+        peers = likeliest_first(self.client, (node.peer for node in running if node))
+        return sorted(peers, key=lambda peer: peer[0] in failing)
 
     def sound_peers(self, file: DurableFile) -> list[Peer]:
         """Those of them that have shown no fault of late."""
@@ -208,6 +219,11 @@ class SealedFolder:
                 self._refreshed = time.monotonic()
             if self._outage:
                 raise self._outage
+
+
+def likeliest_first(client: _native.StoreClient, peers: Iterable[Peer]) -> list[Peer]:
+    """Those that have failed come last, however long ago: waiting for a few silent nodes outlasts a suspicion."""
+    return sorted(peers, key=client.seconds_since_failure, reverse=True)
 
 
 def first_answer(ask: Callable[[Peer], Answer], peers: list[Peer]) -> Answer:

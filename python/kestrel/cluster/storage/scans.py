@@ -14,7 +14,7 @@ import numpy as np
 from kestrel import _native
 from kestrel.cluster.catalog.manifest import DurableFile
 from kestrel.cluster.membership import NODES_ASKED_AT_ONCE
-from kestrel.cluster.storage.reading import Peer, SealedFolder, first_answer
+from kestrel.cluster.storage.reading import Peer, SealedFolder, first_answer, likeliest_first
 
 #: The arrays that answer for one file. There are none if it has nothing to tell, and None says to fetch it instead.
 Scanned = list[_native.Blob] | None
@@ -51,11 +51,11 @@ def key(column: str, *, is_hashed: bool = False) -> dict[str, object]:
 
 
 def scan_one(client: _native.StoreClient, file: Held, question: object) -> Scanned:
-    """The answer for one file, from any good copy."""
+    """The answer for one file, from any good copy. If it has a `place`, `client` must be that folder's."""
     ask = partial(client.scan, files=[file.named], scan=json.dumps(question))
     if file.place:
         return file.place[0].ask_any(file.place[1], ask)[0]
-    return first_answer(ask, sorted(file.peers, key=client.suspects))[0]
+    return first_answer(ask, likeliest_first(client, file.peers))[0]
 
 
 def scan(
@@ -67,6 +67,7 @@ def scan(
     """Each file's index and its answer, as they come. Up to `width` nodes work at once, each on one request.
 
     `question` is called for each request, so that what has been learned so far can narrow it.
+    `client` must be that of the files' folders, or they would not learn which nodes are silent.
     """
 
     def ask(peer: Peer | None, share: list[int]) -> list[Scanned]:

@@ -4,6 +4,7 @@ import contextlib
 import io
 import itertools
 import os
+import re
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from pathlib import Path
 from typing import TYPE_CHECKING, NamedTuple
@@ -108,11 +109,21 @@ def blaming_the_file(path: str, form: str) -> Iterator[None]:
         raise InputError(f"{path} is not {form}, or is damaged: {error}") from None
 
 
-def refuse_joined(path: str, source: store.Reader, magic: bytes, stop: int) -> None:
-    """Raises `InputError` if, before byte `stop`, a file that ends with `magic` is followed by one that begins with it."""
+def refuse_joined(
+    path: str,
+    source: store.Reader,
+    magic: bytes,
+    stop: int,
+    has_footer: Callable[[int], bool] = lambda _: True,
+) -> None:
+    """Raises `InputError` if, before byte `stop`, a file that ends with `magic` is followed by one that begins with it.
+
+    `has_footer` says whether a footer ends at that byte. If none does, the bytes only look like a seam.
+    """
     for start in range(0, stop, _READ_BYTES):
         source.seek(start)
-        if 2 * magic in source.read(min(_READ_BYTES, stop - start) + 2 * len(magic)):
+        data = source.read(min(_READ_BYTES, stop - start) + 2 * len(magic))
+        if any(has_footer(start + seam.start()) for seam in re.finditer(2 * magic, data)):
             raise InputError(f"{path} is several files joined end to end; give each as a file of its own")
 
 
@@ -135,11 +146,16 @@ def has_no_rows(found: store.Object) -> bool:
 
 
 def to_parquet(
-    targets: Mapping[str, Path], names: Sequence[str], keep: Sequence[str], leave_out: Sequence[str]
+    targets: Mapping[str, Path],
+    names: Sequence[str],
+    keep: Sequence[str],
+    leave_out: Sequence[str],
+    last: str,
 ) -> dict[str, ConvertedFile]:
     """Copies the files of one input, each to its target, with one type for each column.
 
     A copy has the columns of ids and vectors, which `names` has, and those to `keep`. They are chosen as in a table in memory.
+    `last` is the input's last file, of any format.
     """
     import pyarrow as pa
 
@@ -154,8 +170,10 @@ def to_parquet(
         if names[1] == "vector" and list(map(columns.fold, roles.vectors)) != ["vector"]:
             copy.features = tuple(roles.vectors)
         if isinstance(file, CsvFile):
-            file.choose(roles.vectors, roles.ids)
+            file.choose(roles.vectors, roles.ids, is_last=path == last)
             for name, own in roles.others.items():
+                if isinstance(name, columns.AsInteger):
+                    file.refuse_rounded(own)
                 numbers[name] += file.numbers(own)
         opened.append((path, file, copy, roles))
     types = {

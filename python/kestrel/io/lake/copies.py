@@ -32,12 +32,15 @@ def of_inputs(
     columns: Sequence[str],
     keep: Sequence[str] = (),
     leave_out: Sequence[str] = (),
+    *,
+    batch_count: int = 0,
 ) -> Iterator[list[str | os.PathLike]]:
     """`paths` as plain local files and folders. What is remote, or a table, is copied to the temporary folder.
 
     An input is read several times, and must not change in between. Errors name the originals, not the copies.
     A table's copy has only the `columns` of ids and vectors, and those to `keep`.
     So has that of a CSV or Arrow file, which becomes Parquet. `leave_out` names further columns that are none of its features.
+    If the paths are the feeds of an export's `batch_count` batches, one for each, then so are those that are yielded.
     """
     if all(map(_is_plain, paths)) and not any(map(conversion.is_needed, paths)):
         yield list(paths)
@@ -57,15 +60,33 @@ def of_inputs(
         ]
         needed = (os.fspath(copy) for each in copies for copy in each if conversion.is_needed(copy))
         targets = {path: Path(f"{spool}/{len(paths)}{os.path.realpath(path)}") for path in needed}
+        last = next((each[-1] for each in reversed(copies) if each), "")
         try:
-            converted = conversion.to_parquet(targets, columns, keep, leave_out)
-            yield [
-                _checked(converted.get(os.fspath(copy), copy), check)
+            converted = conversion.to_parquet(targets, columns, keep, leave_out, os.fspath(last))
+            feeds = [
+                [_checked(converted.get(os.fspath(copy), copy), check) for copy in each]
                 for each, check in zip(copies, checks, strict=True)
-                for copy in each
             ]
+            if len(paths) == batch_count > 1:
+                feeds = [
+                    [_as_folder(files, f"{spool}/feed-{number}")] if len(files) > 1 else files
+                    for number, files in enumerate(feeds)
+                ]
+            yield [file for files in feeds for file in files]
         except (InputError, NotFoundError) as error:
             raise type(error)(naming_originals(str(error))) from None
+
+
+def _as_folder(files: Sequence[str | os.PathLike], path: str) -> conversion.ConvertedFile:
+    """A folder of links to the files, in their order, below the folders' names that stand for their columns."""
+    for number, file in enumerate(files):
+        *folders, name = Path(file).absolute().parts
+        link = Path(path, f"{number:09}", *(each for each in folders if "=" in each), f"part-{name}")
+        link.parent.mkdir(parents=True)
+        link.symlink_to(Path(file).absolute())
+    folder = conversion.ConvertedFile(path)
+    folder.features, folder.require_unchanged = getattr(files[0], "features", ()), lambda: None
+    return folder
 
 
 def naming_originals(text: str) -> str:

@@ -26,6 +26,8 @@ _LIKE_ROWS = re.compile(
     re.MULTILINE | re.VERBOSE,
 )
 _TEXT_BYTES_MAX = 64 << 10
+#: A record that holds no other, and no list of anything but text.
+_FLAT_RECORD = re.compile(rb'\{(?:[^{}\[\]]|\[(?:[\s,]|"[^"]*")*\])*\}')
 #: A record in a list, or under a row's number.
 _RECORD = re.compile(rb'(?:\[|"\d+"\s*:)\s*\{([^{}]*)')
 #: A record of averages, as scikit-learn puts them below those of the classes.
@@ -44,7 +46,9 @@ def is_input(file: store.Object, inputs: Sequence[store.Object]) -> bool:
     if head.startswith(b"PAR1") and _OTHER_PARQUET_SUFFIX.fullmatch(suffix):
         return True
     is_short_text = _TEXT_SUFFIX.fullmatch(suffix) and file.size <= len(head)
-    is_prose = is_short_text and not _LIKE_ROWS.search(head) and not _has_records(head, inputs)
+    is_prose = (
+        is_short_text and not _has_columns(head, inputs) and not _has_rows(_without_entries(head, inputs))
+    )
     if not head.startswith((b"PAR1", b"\x93NUMPY")) and (
         not head or is_prose or _ROWLESS_SUFFIX.fullmatch(suffix)
     ):
@@ -55,11 +59,21 @@ def is_input(file: store.Object, inputs: Sequence[store.Object]) -> bool:
     )
 
 
-def _has_records(text: bytes, inputs: Sequence[store.Object]) -> bool:
+def _has_columns(text: bytes, inputs: Sequence[store.Object]) -> bool:
     """However JSON nests a table of the same rows, it has values under the names of their columns."""
     keys = {key.decode(errors="replace").casefold() for key in _KEY_OF_VALUES.findall(text)}
     columns = _columns(inputs) if keys else set()
-    # Under other names, it has rows of several numbers, of which one is a fraction.
+    return len(columns & keys) >= (1 if len(columns) == 1 else 2)
+
+
+def _without_entries(text: bytes, inputs: Sequence[store.Object]) -> bytes:
+    """A record that names one of the inputs is an entry of their manifest, and its numbers describe that file."""
+    names = {os.fsencode(os.path.basename(each.url)) for each in inputs} if b"{" in text else set()
+    return _FLAT_RECORD.sub(lambda found: found[0] * names.isdisjoint(re.split(rb'["/\\]', found[0])), text)
+
+
+def _has_rows(text: bytes) -> bool:
+    """JSON with other names than the columns' has rows of several numbers, of which one is a fraction."""
     by_row = collections.defaultdict(list)
     for key, fraction in _NUMBER.findall(text):
         if key.isdigit():
@@ -68,8 +82,9 @@ def _has_records(text: bytes, inputs: Sequence[store.Object]) -> bool:
     labelled = [dict(_NUMBER.findall(each)).keys() for each in _LABELLED_RECORD.findall(text)]
     numbered = (dict(_NUMBER.findall(each)) for each in _RECORD.findall(text))
     records = [list(fields.values()) for fields in numbered if fields.keys() not in labelled]
-    has_rows = any(len(row) > 1 and any(row) for row in [*records, *by_row.values()])
-    return has_rows or len(columns & keys) >= (1 if len(columns) == 1 else 2)
+    return bool(_LIKE_ROWS.search(text)) or any(
+        len(row) > 1 and any(row) for row in [*records, *by_row.values()]
+    )
 
 
 def _columns(inputs: Sequence[store.Object]) -> set[str]:

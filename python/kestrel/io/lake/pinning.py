@@ -200,7 +200,21 @@ class ParquetRows:
             group.column(at).total_compressed_size for group in groups for at in range(group.num_columns)
         )
         spare = self._pinned.object.size - pages - footer.serialized_size - _FRAME_BYTES
-        refuse_joined(self._url, self._pinned.reader(), b"PAR1", spare)
+        refuse_joined(self._url, self._pinned.reader(), b"PAR1", spare, self._has_footer_before)
+
+    def _has_footer_before(self, position: int) -> bool:
+        """A page index is among the bytes that are left over too, so the search may come upon a row's text."""
+        source = self._pinned.reader()
+        source.seek(max(position - 4, 0))
+        if (size := int.from_bytes(source.read(4), "little") + 4) > position:
+            return False
+        source.seek(position - size)
+        footer = pa.BufferReader(b"PAR1" + source.read(size) + b"PAR1")
+        try:
+            pq.read_metadata(footer)
+        except (pa.ArrowException, OSError):
+            return False
+        return True
 
     def require_kept(self, names: Sequence[str]) -> None:
         """The same for columns to keep, which may also be its partition's, and whose values must be readable."""

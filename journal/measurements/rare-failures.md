@@ -1,0 +1,78 @@
+# Can a test fail by the luck of its draw?
+
+One property test with a fresh seed had failed the whole suite. So every other one was repeated for most of an hour on seven cores, each run with a fresh seed and as many cases as `make test` draws.
+The aim was 300 runs. [One test was wrong](../bugs/strip-test-compared-two-walks.md), and reading found [two more that depended on luck](../bugs/tests-that-depended-on-luck.md). No fault of the product was found.
+
+## Property tests in Rust
+
+The store's `no_scribbling_reads_as_other_data`, which had failed, is not among them. Both failures came before the test of strips was replaced; most of its runs are of the new one.
+
+| Crate | Test | Runs | Cases | Failures |
+|---|---|---:|---:|---:|
+| codec | `adaptive::any_numbers_come_back` | 467 | 119,552 | 0 |
+| codec | `adaptive::noise_never_panics` | 1,000 | 256,000 | 0 |
+| codec | `cells::any_cells_come_back_and_every_kernel_writes_the_same_bytes` | 371 | 94,976 | 0 |
+| codec | `cells::noise_never_panics` | 611 | 156,416 | 0 |
+| codec | `flags::flags_come_back` | 615 | 157,440 | 0 |
+| codec | `lists::any_lists_come_back` | 313 | 80,128 | 0 |
+| codec | `lists::damage_never_gives_a_list_that_does_not_ascend` | 302 | 77,312 | 0 |
+| codec | `numbers::ids_come_back` | 1,000 | 256,000 | 0 |
+| codec | `numbers::noise_never_panics` | 1,000 | 256,000 | 0 |
+| codec | `numbers::numbers_come_back` | 412 | 105,472 | 0 |
+| codec | `numbers::steps_come_back` | 1,000 | 256,000 | 0 |
+| codec | `numbers::wide_numbers_come_back` | 1,300 | 332,800 | 0 |
+| codec | `packing::any_values_come_back` | 512 | 131,072 | 0 |
+| codec | `packing::close_values_come_back` | 1,000 | 256,000 | 0 |
+| codec | `packing::near_duplicates_and_short_significands_come_back` | 378 | 96,768 | 0 |
+| codec | `packing::noise_never_panics` | 927 | 237,312 | 0 |
+| codec | `rounded::every_vector_comes_back_within_the_measured_error` | 314 | 80,384 | 0 |
+| codec | `rounded::noise_never_panics` | 1,000 | 256,000 | 0 |
+| codec | `sketch::a_sketch_stays_within_its_error_and_ends_as_the_very_point` | 1,000 | 256,000 | 0 |
+| codec | `sketch::near_duplicates_end_as_the_very_points` | 1,000 | 256,000 | 0 |
+| codec | `sketch::noise_never_panics` | 1,000 | 256,000 | 0 |
+| codec | `sorted::any_numbers_come_back` | 1,300 | 332,800 | 0 |
+| codec | `sorted::noise_never_panics` | 1,000 | 256,000 | 0 |
+| codec | `tree::any_rows_come_back_and_every_kernel_finds_the_same_tree` | 300 | 76,800 | 0 |
+| codec | `tree::noise_never_panics` | 421 | 107,776 | 0 |
+| codec | `uses::any_uses_come_back` | 538 | 137,728 | 0 |
+| codec | `uses::noise_never_panics` | 1,000 | 256,000 | 0 |
+| plan | `a_cell_depends_on_the_vector_alone` | 305 | 78,080 | 0 |
+| plan | `a_strip_keeps_the_points_on_its_edge` | 404 | 103,424 | 2 |
+| plan | `bounds_hold_for_points_unlike_the_sample` | 301 | 77,056 | 0 |
+| plan | `no_region_within_the_radius_is_missed` | 230 | 58,880 | 0 |
+| plan | `the_bound_of_a_sphere_holds_where_it_is_tight` | 577 | 147,712 | 0 |
+| rounds | `exchange::cone::no_needed_point_is_farther_from_a_sketch_than_its_error_says` | 385 | 38,500,000 | 0 |
+| rounds | `exchange::crowds::every_pair_that_may_be_listed_is_kept_or_wanted` | 1,000 | 256,000 | 0 |
+| rounds | `exchange::levels::a_level_bounds_the_distance_on_both_sides` | 1,000 | 256,000 | 0 |
+| rounds | `exchange::levels::the_bounds_hold_the_distance` | 1,000 | 256,000 | 0 |
+| rounds | `exchange::rule::exactly_one_region_answers_for_a_neighbour` | 660 | 13,200,000 | 0 |
+| rounds | `exchange::stash::centres_come_back_exactly` | 796 | 203,776 | 0 |
+| rounds | `pairs::a_range_gets_exactly_its_pairs` | 1,000 | 256,000 | 0 |
+| rounds | `scores::fingerprints::the_asker_finds_exactly_its_points` | 1,000 | 256,000 | 0 |
+| rounds | `scores::number_table::each_id_gets_its_own_number_or_none` | 462 | 118,272 | 0 |
+| search | `a_join_finds_exactly_the_points_that_match` | 145 | 43,500 | 0 |
+| search | `foreign_queries_get_all_within_their_limits` | 202 | 60,600 | 0 |
+| search | `own_points_get_their_true_neighbours` | 146 | 43,800 | 0 |
+| search | `simd::kernels_agree_with_the_definitions` | 423 | 108,288 | 0 |
+| search | `simd::merging_keeps_the_smallest_in_order` | 1,000 | 256,000 | 0 |
+| search | `the_screen_keeps_a_point_exactly_on_the_limit` | 306 | 1,836 | 0 |
+| store | `hostile::a_lookup_in_a_blob_that_is_not_a_result_is_refused` | 558 | 142,848 | 0 |
+| store | `hostile::a_valid_name_stays_inside_the_folder` | 1,000 | 256,000 | 0 |
+| store | `hostile::mangled_requests_store_no_wrong_bytes_and_do_not_stop_the_server` | 311 | 311,000 | 0 |
+| tables | `a_shard_reads_back` | 325 | 13,000 | 0 |
+| tables | `a_shard_s_head_needs_nothing_of_its_middle` | 331 | 13,240 | 0 |
+| tables | `an_odd_row_in_a_skipped_page_is_blamed` | 344 | 88,064 | 0 |
+| tables | `any_range_reads_back` | 407 | 104,192 | 0 |
+| tables | `damage_never_panics` | 305 | 6,100,000 | 0 |
+| tables | `pages_may_begin_within_a_row` | 314 | 80,384 | 0 |
+
+## Other sources of chance
+
+| Source | What was done |
+|---|---|
+| Hypothesis | Its three files are derandomized, unless a number of examples is asked for. |
+| `random` and NumPy in tests, and the promise check's seeds | A search found all seeded, but for the subnets of Ray clusters, which is mended. |
+| The samples and salts of `verify`, and placement | The 208 tests of `test_verify.py`, `test_verify_{radius,kept,float64}.py` and `test_placement.py` were repeated for 3 s each: 8,762 runs, 2 to 300 of each, and no failure. |
+| The date | Only the tests of the nightly script read it. They failed at midnight, which is mended. |
+| The order of Rust's hash maps | The scheduler's declarations were read: they serve look-ups. Tests with fixed seeds were not repeated. |
+| Python's hash order, and a cluster's own choices of names, peers and pauses | Not repeated: they touch nearly every test, and one run of those takes over 20 minutes. |
