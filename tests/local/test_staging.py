@@ -1,6 +1,7 @@
 """OUT appears whole, and where it was asked for, whatever others do in the folder that holds it."""
 
 import os
+import re
 import resource
 import shutil
 import stat
@@ -8,15 +9,16 @@ import struct
 import subprocess
 import sys
 import time
+from pathlib import Path
 
 import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 from kestrel import cli, errors
-from kestrel.io.lake import store
 
 OPTIONS = ["--keep=card", "--regions=3", "--quiet"]
+WRITES = ["-e", "trace=fsync,/^rename,/^link"]
 
 
 def points(path, seed: int = 0) -> str:
@@ -145,21 +147,69 @@ def test_a_list_that_cannot_be_written_whole_is_not_left_in_part(tmp_path, comma
     )
 
 
-def traced(log, options: list[str], *arguments) -> str:
+def traced(log, options: list[str], *arguments, program=("-m", "kestrel"), code=0) -> str:
     if not shutil.which("strace"):
         pytest.skip("strace is not installed")
-    command = [sys.executable, "-m", "kestrel", *arguments]
-    subprocess.run(["strace", "-fy", "-o", log, *options, *command], check=True)
+    command = [sys.executable, *program, *arguments]
+    assert subprocess.run(["strace", "-fy", "-o", log, *options, *command], check=False).returncode == code
     return log.read_text()
 
 
-@pytest.mark.parametrize("made", ["by it", "by a run that was killed"])
-def test_fsync_reaches_every_folder_that_was_made_for_out(tmp_path, made):
+def unsynced(calls: str, out: Path, root: Path) -> list[str]:
+    """What a power cut could take of `out` after these calls, if every folder below `root` is new."""
+    before, after = calls, calls
+    draft = re.search(rf'(?:rename|link)\w*\(.*"([^"]+)", .*"{re.escape(str(out))}"', calls)
+    if draft:
+        before, after = calls[: draft.start()], calls[draft.end() :]
+    written = draft[1] if draft else out
+    contents = [f"{written}", *(f"{written}/{name}" for name in (os.listdir(out) if out.is_dir() else ()))]
+    folders = [str(folder) for folder in out.parents if folder.is_relative_to(root)]
+    is_synced = lambda path, calls: re.search(rf"fsync\(\d+<{re.escape(path)}>", calls)
+    return [path for path in contents if not is_synced(path, before)] + [
+        path for path in folders if not is_synced(path, after)
+    ]
+
+
+@pytest.mark.parametrize("options", [[], ["--fsync"], ["--radius=0.1"], ["--queries={}", "--keep=card"]])
+def test_out_is_on_the_disk_before_the_command_exits(tmp_path, options):
     given, out = points(tmp_path / "in.parquet"), tmp_path / "results/2026/03/out"
-    if made != "by it":
+    if options:  # As a run that was killed leaves them.
         out.parent.mkdir(parents=True)
-    calls = traced(tmp_path / "log", ["-e", "trace=fsync"], "knn", given, out, "--fsync", "--quiet")
-    assert [folder for folder in out.parents[:4] if f"<{folder}>" not in calls] == []
+    options = [option.format(given) for option in options]
+    calls = traced(tmp_path / "log", WRITES, "knn", given, out, *options, "--quiet")
+    assert unsynced(calls, out, tmp_path) == []
+
+
+@pytest.mark.parametrize("is_link", [False, True])
+def test_a_list_is_on_the_disk_before_the_command_exits(tmp_path, is_link):
+    assert cli.main(["knn", points(tmp_path / "in.parquet"), f"{tmp_path}/out", "--scores", *OPTIONS]) == 0
+    (path := tmp_path / "lists/03/a.csv").parent.mkdir(parents=True)
+    (link := tmp_path / "latest.csv").symlink_to(path)
+    calls = traced(
+        tmp_path / "log", WRITES, "outliers", tmp_path / "out", "--output", link if is_link else path
+    )
+    assert unsynced(calls, path, tmp_path) == []
+
+
+@pytest.mark.parametrize(
+    "code",
+    [
+        "import kestrel; kestrel.Index([[0.0], [1.0]]).save('{}')",
+        "from kestrel.io.lake import store; store.put('{}', b'what a worker on Ray writes')",
+        "from kestrel.core.files import Path, write_private; write_private(Path('{}'), 'a token', durable=True)",
+    ],
+)
+def test_a_file_is_on_the_disk_before_its_writer_returns(tmp_path, code):
+    (path := tmp_path / "new/03/file").parent.mkdir(parents=True)
+    calls = traced(tmp_path / "log", WRITES, code.format(path), program=["-c"])
+    assert unsynced(calls, path, tmp_path) == []
+
+
+@pytest.mark.parametrize("error, code", [("EINVAL", 0), ("EIO", errors.StorageError.exit_code)])
+def test_a_folder_that_cannot_be_synced_fails_the_command_only_if_its_disk_fails(tmp_path, error, code):
+    given, out = points(tmp_path / "in.parquet"), tmp_path / "out"
+    options = ["-P", tmp_path, "-e", "trace=fsync", "-e", f"inject=fsync:error={error}"]
+    assert "INJECTED" in traced(tmp_path / "log", options, "knn", given, out, "--quiet", code=code)
 
 
 def test_a_list_is_written_to_a_file_system_that_cannot_rename(tmp_path):
@@ -187,15 +237,3 @@ def test_a_list_that_is_replaced_gains_no_reader_and_keeps_its_attributes(tmp_pa
     before = os.listxattr(path)
     assert cli.main(["outliers", f"{tmp_path}/out", f"--output={path}"]) == 0
     assert path.stat().st_size and os.listxattr(path) == before
-
-
-@pytest.mark.parametrize("writer", ["knn --fsync", "a worker on Ray"])
-def test_the_folders_that_are_made_for_a_durable_result_are_durable_too(tmp_path, monkeypatch, writer):
-    synced, fsync, out = set(), os.fsync, tmp_path / "new" / "2026" / "03" / "out"
-    monkeypatch.setattr(os, "fsync", lambda file: synced.add(os.fstat(file).st_ino) or fsync(file))
-    if writer == "knn --fsync":
-        assert cli.main(["knn", points(tmp_path / "in.parquet"), str(out), "--fsync", *OPTIONS]) == 0
-    else:
-        store.put(f"{out}/rows", b"")
-    holders = [folder for folder in out.parents if folder.is_relative_to(tmp_path)]
-    assert [folder for folder in holders if folder.stat().st_ino not in synced] == []

@@ -22,7 +22,7 @@ from typing import Any
 import pyarrow as pa
 import xxhash
 
-from kestrel.core.files import sync
+from kestrel.core.files import sync_folders_above
 from kestrel.errors import InputError, NotFoundError, StorageError
 
 FORMAT = 1
@@ -57,7 +57,7 @@ def write(path: Path, settings: dict[str, Any], pieces: Iterator[pa.Table]) -> N
             file.flush()
             os.fsync(file.fileno())
         draft.replace(target)
-        sync(target.parent)
+        sync_folders_above(target)
     except OSError as error:
         raise StorageError(f"{path} cannot be written ({error.strerror}); save the index elsewhere") from None
     finally:

@@ -48,7 +48,7 @@ def register(commands) -> None:
         metavar="SIZE",
         help="such as 4GiB; the rest goes to the disk beside OUT (default: half of the machine's)",
     )
-    parser.add_argument("--fsync", action="store_true", help="make OUT survive a power cut before exiting")
+    parser.add_argument("--fsync", action="store_true", help="has no effect: OUT is always synced")
     parser.add_argument("--quiet", action="store_true", help="print only warnings and errors")
     add = parser.add_argument_group(
         "on Ray", "--threads and --memory are then each worker's, and by default suit the cluster's nodes."
@@ -168,7 +168,7 @@ def _in_this_process(arguments) -> dict:
     with (
         copies.of_inputs(arguments.input, columns, keep, arguments.keep) as paths,
         copies.of_inputs(arguments.queries or [], columns, arguments.keep) as query_paths,
-        staging.staged_folder(arguments.out, arguments.fsync) as folder,
+        staging.staged_folder(arguments.out) as folder,
         Progress(arguments.quiet) as progress,
     ):
         base = shared.open_input(arguments, paths, keep)

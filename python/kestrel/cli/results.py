@@ -17,7 +17,7 @@ def register(commands) -> None:
     parser.add_argument(
         "out", metavar="OUT", help="a folder, which appears whole or not at all, or a bucket's URL"
     )
-    parser.add_argument("--fsync", action="store_true", help="make OUT survive a power cut before exiting")
+    parser.add_argument("--fsync", action="store_true", help="has no effect: OUT is always synced")
     parser.add_argument("--slice", type=_slice, metavar="I/N", help="only share I of N, counting from 0")
 
     parser = shared.add_cluster_command(commands, "neighbors", _neighbors, "show one point's neighbours")
@@ -70,7 +70,7 @@ def _result(arguments):
 
 def _export(arguments) -> None:
     result = _result(arguments)
-    result.export(arguments.out, fsync=arguments.fsync, slice=arguments.slice)
+    result.export(arguments.out, slice=arguments.slice)
     share = "slice {}/{} of ".format(*arguments.slice) if arguments.slice else ""
     print(f"wrote {arguments.out}: {share}{len(result):,} points, digest {result.report['digest']}")
 

@@ -9,17 +9,9 @@ from pathlib import Path
 
 from kestrel.errors import InputError
 
+_NOT_OFFERED = (errno.ENOTSUP, errno.ENOSYS, errno.EINVAL)
 #: The file is another user's or a mount point, its folder is absent or takes no new files, or a call is not offered.
-_CANNOT_REPLACE = (
-    errno.EACCES,
-    errno.EPERM,
-    errno.EBUSY,
-    errno.EROFS,
-    errno.ENOENT,
-    errno.ENOTSUP,
-    errno.ENOSYS,
-    errno.EINVAL,
-)
+_CANNOT_REPLACE = (errno.EACCES, errno.EPERM, errno.EBUSY, errno.EROFS, errno.ENOENT, *_NOT_OFFERED)
 #: How much a file may grow on a full disk. See `keep_room_for`.
 _GROWTH_BYTES = 64 << 10
 
@@ -30,6 +22,10 @@ def sync(*paths: str | Path) -> None:
         descriptor = os.open(path, os.O_RDONLY)
         try:
             os.fsync(descriptor)
+        except OSError as error:
+            # Some shared file systems have no such call for a folder, whose names their server keeps.
+            if error.errno not in _NOT_OFFERED or not stat.S_ISDIR(os.fstat(descriptor).st_mode):
+                raise
         finally:
             os.close(descriptor)
 
@@ -38,6 +34,8 @@ def sync_folders_above(path: Path) -> None:
     """Makes every name on the way to `path` durable, since any may be new: this run's, or that of one that was killed."""
     folder = path.parent.resolve()
     device = folder.stat().st_dev
+    if not os.access(folder, os.R_OK):  # A folder that only takes files cannot be opened.
+        return os.sync()
     sync(folder)
     for above in folder.parents:
         # Nothing that this user has made lies in a folder that is closed to them, or on another file system.
@@ -79,7 +77,7 @@ def _kept_room(path: Path) -> Path:
 
 
 def write_private(path: Path, text: str, *, durable: bool = False) -> None:
-    """Replaces a file atomically with one that only this user can read. `durable` syncs its text first."""
+    """Replaces a file atomically with one that only this user can read. `durable` makes it survive a power cut."""
     path.parent.mkdir(mode=0o700, parents=True, exist_ok=True)
     draft = path.with_name(f".{path.name}.{os.getpid()}")
     with open(os.open(draft, os.O_WRONLY | os.O_CREAT | os.O_TRUNC, 0o600), "w") as file:
@@ -88,15 +86,18 @@ def write_private(path: Path, text: str, *, durable: bool = False) -> None:
             file.flush()
             os.fsync(file.fileno())
     draft.replace(path)
+    if durable:
+        sync_folders_above(path)
 
 
 def write_for_user(path: str | Path, data: bytes) -> None:
     """Writes a file that the user has named. Its readers see the earlier file, or all of this one.
 
+    It is on its disk before this returns.
     What cannot be replaced by its like, such as a link or a device, is written in place, and emptied if that fails.
     """
     if _try_replacing(Path(path), data):
-        return
+        return sync_folders_above(Path(path))
     if not Path(path).parent.exists():
         raise InputError(f"cannot write {path}; name a file in a local folder that exists")
     with open(path, "wb", buffering=0) as file:
@@ -104,6 +105,10 @@ def write_for_user(path: str | Path, data: bytes) -> None:
             rest = memoryview(data)
             while rest:
                 rest = rest[file.write(rest) :]
+            if stat.S_ISREG(os.fstat(file.fileno()).st_mode):
+                os.fsync(file.fileno())
+                if (target := Path(path).resolve()).exists():  # An open file may have lost its name.
+                    sync_folders_above(target)
         except BaseException:
             with contextlib.suppress(OSError):
                 file.truncate(0)

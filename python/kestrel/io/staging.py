@@ -31,22 +31,22 @@ _MARK = ".stage"
 
 
 @contextlib.contextmanager
-def staged_folder(out: str | os.PathLike, fsync: bool = False) -> Iterator[Path]:
+def staged_folder(out: str | os.PathLike) -> Iterator[Path]:
     """Yields a hidden folder for a result and its report, which becomes `out` if the block succeeds, or is removed.
 
     It is locked while in use, so what a killed process left is told apart from another's work, and cleared.
-    That holds against any end of the process; with `fsync`, against a power cut too.
+    That holds against any end of the process, and `out` is on its disk before this returns.
     """
     place = store.destination(out)
     try:
-        yield from _stage_for_bucket(place) if store.is_url(place) else _stage_beside(Path(place), fsync)
+        yield from _stage_for_bucket(place) if store.is_url(place) else _stage_beside(Path(place))
     except OSError as error:
         if error.errno not in (errno.ENOSPC, errno.EDQUOT):
             raise
         raise StorageError(f"{out}: the disk is full; free some space, or write elsewhere") from error
 
 
-def _stage_beside(out: Path, fsync: bool) -> Iterator[Path]:
+def _stage_beside(out: Path) -> Iterator[Path]:
     _refuse_existing(out)
     out.parent.mkdir(parents=True, exist_ok=True)
     _clear_leftovers(out)
@@ -62,7 +62,7 @@ def _stage_beside(out: Path, fsync: bool) -> Iterator[Path]:
             if not _has_all_rows(stage.path):
                 raise _disturbed(out)
             _list_checksums(stage.path)
-            _publish(stage, out, fsync)
+            _publish(stage, out)
         except BaseException as error:
             is_in_place = stage.is_at(name)
             if not stage.is_at(out):
@@ -111,13 +111,12 @@ def _list_checksums(stage: Path) -> None:
     (stage / REPORT_NAME).write_bytes(integrity.encode_report(report | {"checksums": checksums}))
 
 
-def _publish(stage: PrivateFolder, out: Path, fsync: bool) -> None:
+def _publish(stage: PrivateFolder, out: Path) -> None:
     # A new folder shows the rights that the umask, or the parent's default, would have given the result.
     (sample := stage.path / ".rights").mkdir()
     rights = stat.S_IMODE(sample.stat().st_mode)
     sample.rmdir()
-    if fsync:
-        sync(*stage.path.iterdir())
+    list(in_parallel(sync, stage.path.iterdir()))
     _native.failpoint("stage.before_rename")
     _refuse_existing(out)
     if not (stage.is_at(stage.name) and _has_all_rows(stage.path)):
@@ -125,8 +124,7 @@ def _publish(stage: PrivateFolder, out: Path, fsync: bool) -> None:
     (stage.path / _MARK).unlink(missing_ok=True)
     if rights != stat.S_IMODE(stage.path.stat().st_mode):
         stage.path.chmod(rights)
-    if fsync:
-        sync(stage.path)
+    sync(stage.path)
     try:
         stage.name.rename(out)
     except OSError:
@@ -134,8 +132,7 @@ def _publish(stage: PrivateFolder, out: Path, fsync: bool) -> None:
         raise
     if not stage.is_at(out):
         raise _disturbed(out)
-    if fsync:
-        sync_folders_above(out)
+    sync_folders_above(out)
 
 
 def _stage_for_bucket(url: str) -> Iterator[Path]:

@@ -217,10 +217,11 @@ class JobResult(Questions):
         return self.to_numpy().to_sparse()
 
     def export(
-        self, out: str | os.PathLike, *, fsync: bool = False, slice: tuple[int, int] | None = None
+        self, out: str | os.PathLike, *, fsync: bool = True, slice: tuple[int, int] | None = None
     ) -> None:
         """Writes the new folder `out`, as `kestrel knn` would have. It appears whole or not at all.
 
+        It is synced before this returns, so it survives a power cut. `fsync` has no effect.
         In a bucket the objects appear one by one, and last `_report.json`, which lists them. A killed export can be repeated.
         With `slice` (i, n), a local folder gets only share i of n, counting from 0, and a short report.
         """
@@ -242,9 +243,7 @@ class JobResult(Questions):
                     "layout": stored.layout(),
                 }
             with (
-                new_result(out, stored.folder.folder)
-                if store.is_url(out)
-                else _new_folder(out, fsync) as put,
+                new_result(out, stored.folder.folder) if store.is_url(out) else _new_folder(out) as put,
                 stored.fetching(files) as fetch,
             ):
                 for _ in in_parallel(lambda file: put(file.name, fetch(file)), files):
@@ -260,6 +259,6 @@ def _parquet(data: bytes):
 
 
 @contextlib.contextmanager
-def _new_folder(out: str | os.PathLike, fsync: bool) -> Iterator[Callable[[str, bytes], object]]:
-    with staged_folder(out, fsync) as stage:
+def _new_folder(out: str | os.PathLike) -> Iterator[Callable[[str, bytes], object]]:
+    with staged_folder(out) as stage:
         yield lambda name, data: (stage / name).write_bytes(data)

@@ -379,7 +379,6 @@ class _Disk:
             try:
                 if not path.parent.exists():
                     path.parent.mkdir(parents=True, exist_ok=True)
-                    sync_folders_above(path.parent)
                 draft.write_bytes(data.read_bytes() if isinstance(data, Path) else data)
                 sync(draft)
                 (os.replace if may_replace else os.link)(draft, path)
@@ -389,7 +388,7 @@ class _Disk:
             finally:
                 with contextlib.suppress(FileNotFoundError, NotADirectoryError):
                     draft.unlink(missing_ok=True)
-                    sync(path.parent)
+                    sync_folders_above(path)
 
     def replace(self, found: Object, data: bytes) -> bool:
         url = found.url
