@@ -84,6 +84,7 @@ class Stored:
         "08b52fe",
         "91b70f1",
         "91b70f1 from its backup",
+        "99d274fb",
         "6ea3dbd on the user's etcd",
         "6ea3dbd restored",
     ],
@@ -197,10 +198,11 @@ def check_that_only_what_was_given_up_is_collected(stored):
     unfinished = {job.value["folder"] for job in client.list(keys.JOBS) if job.value["id"] == "running"}
     sealed = {folder for folder, _, _ in health.all_files(client)} - unfinished
     batches = {path.parent.name for path in kept if path.parent.name.startswith("batch-")} - given_up
-    assert batches - sealed == {stored.listed["orphan"]}
+    orphans = [stored.listed[name] for name in ("bare_orphan", "orphan") if name in stored.listed]
+    assert batches - sealed == set(orphans)
     kept = {path for path in kept if path.parent.name in sealed | batches and path.suffix == ".parquet"}
     assert kept and kept <= stored.files()
-    assert [orphan["folder"] for orphan in stored.json("orphans")] == [stored.listed["orphan"]]
+    assert [orphan["folder"] for orphan in stored.json("orphans")] == orphans
 
 
 def check_that_nothing_is_ingested_twice(stored):
@@ -236,7 +238,7 @@ def check_the_orphan(stored):
 
 
 def check_new_batches_and_jobs(stored):
-    by_position = ["--by-position"] * (stored.release != "91b70f1")  # Earlier ones recorded no names.
+    by_position = ["--by-position"] * (stored.release in ("6ea3dbd", "08b52fe"))  # They recorded no names.
     for number, (dataset, options) in enumerate(OPTIONS.items(), 100):
         pq.write_table(table(dataset, number), path := stored.folder / f"inputs/{dataset}-new.parquet")
         assert stored.json("ingest", dataset, path, "--batch=new", *by_position, *options)["new"]

@@ -28,6 +28,9 @@ OPTIONS = {
     "named": ["--vector-column", "w,x,y,z"],
     "keyed": ["--keep", "payment"],
 }
+#: By dataset, the `--first-id` of Monday and Tuesday, whose rows have neither ids nor a key. Archives have these from
+#: 99d274fb on, and only that release took such rows without a first id.
+FIRST_IDS = {"counted": (1000, 1000 + ROWS), "bare": (None, None), "matrix": (None, ROWS)}
 
 
 class Release:
@@ -49,10 +52,10 @@ class Release:
     def json(self, *arguments):
         return json.loads(self(*arguments, "--json"))
 
-    def ingest(self, dataset: str, batch: str) -> None:
-        path = f"inputs/{dataset}-{batch}.parquet"
-        pq.write_table(table(dataset, len(self.ingests)), self.folder / path)
-        self.ingests.append(command := ["ingest", dataset, path, "--batch", batch, *OPTIONS[dataset]])
+    def ingest(self, dataset: str, batch: str, first_id: int | None = None) -> None:
+        path = write(self.folder, dataset, batch, len(self.ingests))
+        options = OPTIONS.get(dataset, []) + [f"--first-id={first_id}"] * (first_id is not None)
+        self.ingests.append(command := ["ingest", dataset, path, "--batch", batch, *options])
         self(*command)
 
     def folders(self, node: str) -> set[str]:
@@ -72,8 +75,23 @@ def table(dataset: str, number: int) -> pa.Table:
         return pa.table({"id": ids, **dict(zip("wxyz", vectors.T, strict=True))})
     if dataset == "keyed":
         return pa.table({"payment": [f"p{each}" for each in ids], "vector": vector})
+    if dataset in FIRST_IDS:
+        return pa.table({"vector": vector})
     kept = {"card": [f"c{each % 7}" for each in ids], "amount": ids * 1.5} if dataset == "cards" else {}
     return pa.table({"id": ids, "vector": vector, **kept})
+
+
+def write(folder: Path, dataset: str, batch: str, number: int) -> str:
+    """Returns the path of a new input, from `folder`."""
+    path, rows = (
+        f"inputs/{dataset}-{batch}.{'npy' if dataset == 'matrix' else 'parquet'}",
+        table(dataset, number),
+    )
+    if dataset == "matrix":
+        np.save(folder / path, np.array(rows["vector"].to_pylist(), np.float32))
+    else:
+        pq.write_table(rows, folder / path)
+    return path
 
 
 def until(condition):
@@ -90,8 +108,11 @@ def store(kestrel: Release) -> dict:
     for dataset in OPTIONS:
         for batch in ("monday", "tuesday"):
             kestrel.ingest(dataset, batch)
+    for dataset, first_ids in FIRST_IDS.items():
+        for batch, first_id in zip(("monday", "tuesday"), first_ids, strict=True):
+            kestrel.ingest(dataset, batch, first_id)
     kestrel("run", "cards", "--job=scored", "--k=5", "--scores")
-    for job in ("angles", "named", "keyed"):
+    for job in ("angles", "named", "keyed", *FIRST_IDS):
         kestrel("run", job, "--job", job, "--k=3")
     kestrel("run", "named", "--job=deleted", "--k=2")
 
@@ -107,16 +128,19 @@ def store(kestrel: Release) -> dict:
     kestrel.ingest("cards", "thursday")
     kestrel.ingest("angles", "purged")
 
-    # A restore leaves its markers, and makes an orphan of the batch that came after the backup.
+    # A restore leaves its markers, and makes orphans of the batches that came after the backup.
     kestrel("backup", kestrel.folder / "backup")
     kestrel.ingest("named", "orphan")
-    time.sleep(5)  # For its holders to label it.
+    kestrel.ingest("bare", "orphan")
+    time.sleep(5)  # For their holders to label them.
     kestrel("down", kestrel.cluster)
     kestrel("restore", kestrel.folder / "backup", "--overwrite")
     kestrel("up", kestrel.cluster)
-    (orphan,) = until(lambda: kestrel.json("orphans"))
+    until(lambda: len(kestrel.json("orphans")) == 3)
+    bare_orphan, orphan, of_cancelled_job = kestrel.json("orphans")
+    kestrel("orphans", "discard", of_cancelled_job["folder"], "--last-copy")
 
-    jobs = ("scored", "angles", "named", "keyed")
+    jobs = ("scored", "angles", "named", "keyed", *FIRST_IDS)
     for job in (*jobs, "deleted"):
         kestrel("export", job, f"exports/{job}")
 
@@ -141,10 +165,11 @@ def store(kestrel: Release) -> dict:
     return {
         "ingests": kestrel.ingests,
         "datasets": kestrel.json("datasets"),
-        "batches": {dataset: kestrel.json("batches", dataset) for dataset in OPTIONS},
+        "batches": {dataset: kestrel.json("batches", dataset) for dataset in (*OPTIONS, *FIRST_IDS)},
         "jobs": kestrel.json("jobs"),
         "outliers": kestrel("outliers", "scored", "--top=5"),
         "orphan": orphan["folder"],
+        "bare_orphan": bare_orphan["folder"],
         "given_up": [purged, deleted],
     }
 
