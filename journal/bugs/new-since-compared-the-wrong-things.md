@@ -15,3 +15,7 @@ A second check found that. Only what follows a dot is a slice.
 **Test.** The first three tests in `tests/local/test_comparisons.py`.
 
 **Cost.** A new field in reports. If both results are of earlier releases, and their key has another name, `--by` is still needed.
+
+**Later.** `--batch DAY.a --batch DAY.b` was compared with yesterday's `a` and `b`, and `DAY*` with `a`, `b` and `c`, though both selected the same points.
+What is selected now decides, and not its spelling: a whole day is compared with a whole day. So the first batch of a day, such as `DAY_06`,
+is compared with all of the earlier day, and no longer with its last batch.

@@ -33,12 +33,15 @@ def compared(earlier: str, later: str, asked: str) -> list[str]:
         ("@1 @2.a @2.b", "@3", "@3", "@2.a @2.b"),
         ("@2.a @2.b", "@3.a @3.b", "@3.a", "@2.a"),
         ("@2.a @2.b @2.c", "@3.a @3.b", "@3*", "@2.a @2.b @2.c"),
-        ("@2.a @2.b", "@3.a", "@3.a", "@2.a"),
+        ("@2.a @2.b", "@3.a", "@3.a", "@2.a @2.b"),
+        ("@2.a @2.b @2.c", "@3.a @3.b", "@3.a @3.b", "@2.a @2.b @2.c"),
+        ("@2-a @2-b @2-c", "@3-a @3-b", "@3-a @3-b", "@2-a @2-b @2-c"),
+        ("@1.a @2.a", "@2.b", "@2.a @2.b", "@2.a"),
         ("@1 @2 @3", "@4", "@3 @4", "@2 @3"),
         ("@1 @2.a", "@2.b", "@2*", "@2.a"),
-        ("@1T00 @1T23", "@2T00", "@2T00", "@1T23"),
-        ("@1_06 @1_18", "@2_06", "@2_06", "@1_18"),
-        ("@1T06.a @1T18.a @1T18.b", "@2T06.a", "@2T06*", "@1T18.a @1T18.b"),
+        ("@1T00 @1T23", "@2T00", "@2T00", "@1T00 @1T23"),
+        ("@1_06 @1_18", "@2_06 @2_18", "@2_06", "@1_18"),
+        ("@1T06.a @1T18.a @1T18.b", "@2T06.a @2T18.a", "@2T06*", "@1T18.a @1T18.b"),
         ("@1T18.a @2T06.a", "@2T18.a", "@2T18*", "@2T06.a"),
         ("sun mon.a mon.b", "tue.a", "tue*", "mon.a mon.b"),
         ("sunday monday", "tuesday", "tuesday", "monday"),
@@ -58,17 +61,21 @@ def test_a_day_stands_in_for_a_day(earlier, added, asked, expected):
     assert compared(earlier, f"{earlier} {added}", asked) == batches(expected)
 
 
+def test_a_pattern_that_both_results_match_compares_whole_days_if_it_selects_them():
+    assert compared("@1.a @1.b", "@2.a", "*.a") == batches("@1.a @1.b")
+
+
 def some_of(slices: tuple[str, ...]) -> list[tuple[str, ...]]:
     return [each for count in range(len(slices)) for each in combinations(slices, count + 1)]
 
 
 def as_the_manual_says(old: set[str], new: set[str], asked: set[str]) -> set[str] | None:
     """The slices of the earlier day that are compared, or None for a refusal. A batch named as its day is slice ""."""
-    if asked == {"*"} or asked == new == {""}:
+    if asked in ({"*"}, new):
         return old
     if asked <= old:
         return asked
-    return old if asked == new or old <= asked else None
+    return old if old <= asked else None
 
 
 @pytest.mark.parametrize("star", ["", "*"])
@@ -186,7 +193,7 @@ def test_a_card_with_a_remark_is_not_passed_over(tmp_path, capsys):
         ("Store 7", 0),
         ("C7 stolen", 3),
         ("C7 stolen\nC7", 0),
-        ('"C7 stolen"', 0),
+        ('"C7 stolen"', 3),
         ("7 Eleven", 0),
     ]:
         frozen.write_text(f"C9\n{line}\n")
@@ -197,26 +204,17 @@ def test_a_card_with_a_remark_is_not_passed_over(tmp_path, capsys):
 
 @pytest.mark.parametrize("column", ["id", "card"])
 @pytest.mark.parametrize("kind", [pa.int64(), pa.float64(), pa.decimal128(22, 2)], ids=str)
-def test_nor_is_a_number_with_a_remark_taken_for_a_title(tmp_path, column, kind):
+def test_nor_is_a_number_with_a_remark(tmp_path, column, kind):
     vectors = list(np.random.default_rng(0).standard_normal((30, 4), np.float32))
     numbers = pa.array(range(4700, 4730))
     rows = pa.table({"id": numbers, "vector": vectors, "card": numbers.cast(kind)})
     pq.write_table(rows, tmp_path / "a.parquet")
     out, frozen = str(tmp_path / "out"), tmp_path / "frozen.csv"
     assert cli.main(["knn", str(tmp_path / "a.parquet"), out, "--scores", "--keep=card"]) == 0
-    for line, code in [
-        ("4711 stolen", 3),
-        ("stolen: 4711", 3),
-        ("4711.00 stolen", 3),
-        ("4711-stolen", 3),
-        ("stolen,4711", 3),
-        ("Frozen 4711-03-30", 0),
-        ("4712 stolen", 0),
-        ("Frozen in Q1", 0),
-        ("Frozen on 30/03/2026", 0),
-    ]:
-        frozen.write_text(f"4710\n{line}\n{column}\n4712\n")
-        assert cli.main(["outliers", out, f"--exclude={column}=@{frozen}"]) == code, line
+    for line in "4711 stolen", "stolen: 4711", "4711.00 stolen", "4711-stolen", "stolen,4711", "Frozen in Q1":
+        for header in "", column:
+            frozen.write_text(f"4710\n{line}\n{header}\n4712\n")
+            assert cli.main(["outliers", out, f"--exclude={column}=@{frozen}"]) == 3, line
 
 
 def test_nor_is_a_uuid(tmp_path):
@@ -226,8 +224,8 @@ def test_nor_is_a_uuid(tmp_path):
     )
     out, frozen = str(tmp_path / "out"), tmp_path / "frozen.csv"
     assert cli.main(["knn", str(tmp_path / "a.parquet"), out, "--k=2", "--scores", "--keep=card"]) == 0
-    for line, code in (f"{cards[0].as_py()} stolen", 3), ("Frozen in Q1", 0):
-        frozen.write_text(f"{line}\ncard\n{cards[1].as_py()}\n")
+    for line, code in (f"{cards[0].as_py()} stolen", 3), ("card", 0):
+        frozen.write_text(f"{line}\n{cards[1].as_py()}\n")
         assert cli.main(["outliers", out, f"--exclude=card=@{frozen}"]) == code, line
 
 
@@ -241,7 +239,7 @@ def with_kept(count: int, **kept) -> kestrel.Neighbors:
     ["card!=C1,C2", "card=C1,C2", "card != 'C1', 'C2'", "card != (C1, C2)", "card!=C1 C2", "card!=US|GB"],
 )
 def test_a_list_is_not_taken_for_one_value(where):
-    with pytest.raises(errors.InputError, match="a --where or a line of its own"):
+    with pytest.raises(errors.InputError, match="a --where of its own"):
         with_kept(3, card=["C1", "C2", "US"]).outliers(where=where)
 
 

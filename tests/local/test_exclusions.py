@@ -2,7 +2,6 @@
 
 import csv
 import io
-import re
 from decimal import Decimal
 from pathlib import Path
 
@@ -25,7 +24,7 @@ def result(tmp_path_factory):
     folder = tmp_path_factory.mktemp("exclusions")
     kept = {
         "card": list(range(ROWS)),
-        "code": [f" C{row}".ljust(8, " \xa0"[row % 2]) for row in range(ROWS)],
+        "code": [f"C{row}" for row in range(ROWS)],
         "long": [str(LONG + row) for row in range(ROWS)],
         "time": pa.array(range(ROWS), pa.time64("ns")),
         "=shop": FORMULAS + TOKENS,
@@ -62,15 +61,11 @@ def of_column(column, text):
 @pytest.mark.parametrize(
     "text",
     [
-        "#1   \n #2,\n#3",
-        "#1\n" * 30 + "#2\nNAME\n#3\n",
-        "Frozen cards\nExported,2027-01-08\n\nNAME\n#1\n#2\n#3\n",
-        "NAME,paid_by,note\n#1,NAME\n#2,NAME,x\n#3,7NAME\n",
+        "#1\n#2,\n#3",
+        '\ufeff"#1"\r\n\r\n#2\r\n;;\r\n#3\r\n',
+        "\n,,\nNAME,paid_by,note\n#1,NAME,\n#2,NAME,x\n#3,7NAME,,\n",
         "why,NAME\nNAME; pin,#1\na,#2\nb,#3\n",
-        "#1\nNAME,score\n#2,9\n#3,8\n",
-        "\ufeffNAME\r\n#1\r\n#2\ufeffNAME\r\n#3\r\n",
-        "\ufeff#1\r\n\ufeff#2\r\n#3\r\n",
-        "NAME,score\n#1,9\nscore,NAME\n8,#2\nwhy;NAME;when\nlost;#3;7\n",
+        "why|NAME\na,b|#1\n|#2\nb|#3\nnone|\n",
         'note,NAME\n"a\nNAME,note\n",#1\nb,#2\nc,#3\n',
     ],
 )
@@ -91,16 +86,92 @@ def test_every_card_of_a_file_is_left_out(left_out, column, text):
         "NAME,why\n#1,lost\n#2;stolen\n",
         "NAME\n#1\n#2    stolen\n",
         'NAME,why\n"#1,stolen"\n',
+        "#1\n#2\nNAME\n#3\n",
+        "Frozen cards\n\nNAME\n#1\n",
+        "#1\nNAME,score\n#2,9\n",
+        "NAME,score\n#1,9\nscore,NAME\n8,#2\n",
+        "why,NAME\nstolen,#1\nFrozen on 30 March, 2\nwhy,NAME\nlost,#3\n",
+        "\ufeffNAME\r\n#1\r\n#2\ufeffNAME\r\n#3\r\n",
+        "\ufeff#1\r\n\ufeff#2\r\n",
+        "'#1',\n'#2',\n",
+        "NAME,why\n#1 (old),x\n",
+        "why;NAME\nx;#1 #2\n",
+        'NAME\n"#1\n#2"\n',
+        'NAME,why\n#11,"a\n#1,b"\n',
     ],
 )
 def test_a_file_whose_cards_are_in_doubt_is_refused(left_out, column, text):
     assert left_out(*of_column(column, text)) is None
 
 
-@pytest.mark.parametrize("text", ["code,why\nC1 (old),x\n", "why;code\nx;C1 C2\n", "C1 stolen\ncode\nC2\n"])
-def test_a_card_with_a_remark_is_refused_wherever_it_stands_unless_it_is_quoted(left_out, text):
-    assert left_out("--exclude=code=@frozen", text) is None
-    assert 1 not in left_out("--exclude=code=@frozen", re.sub(r"C1[^,\n]*", r'"\g<0>"', text))
+def of_cards(folder: Path, cards) -> str:
+    vectors = list(np.random.default_rng(0).random((len(cards), 3), np.float32))
+    pq.write_table(pa.table({"vector": vectors, "card": cards}), path := folder / "in.parquet")
+    assert cli.main(["knn", str(path), str(folder / "out"), "--scores", "--keep=card", "--quiet"]) == 0
+    return str(folder / "out")
+
+
+#: A card, and what some program makes of it.
+MISSPELT = [
+    ("00004003", "4003"),
+    ("4004", "0004004"),
+    ("C0007", "C7"),
+    ("D1   ", "D1"),
+    ("D2\u202f", "D2"),
+    ("D3", " D3"),
+    ("D4", "'D4'"),
+    ("D5", "d5"),
+    ("Caf\xe9", "Cafe\u0301"),
+    ("4111111111111111", "4111 1111 1111 1111"),
+    ("41112222", "4111 2222 lost"),
+    ("5111-1111", "51111111"),
+    ("4005", "4005.0"),
+    ("4006.0", "4006"),
+    ("4007", '="4007"'),
+    ("4008", "4.008e3"),
+    ("15000000", "1.5e+07"),
+    ("4009", "4.009"),
+    ("4010", "\uff14\uff10\uff11\uff10"),
+    ("D6", "stolen: D6."),
+    ("abcd", "abcd stolen"),
+]
+
+
+def test_a_value_that_only_resembles_a_card_is_refused_with_its_line(tmp_path, capsys):
+    out, frozen = of_cards(tmp_path, [card for card, _ in MISSPELT]), tmp_path / "frozen.csv"
+    for card, written in MISSPELT:
+        for value, code in (written, 3), (card, 0):
+            frozen.write_text(f"gone\n{value}\n")
+            capsys.readouterr()
+            assert cli.main(["outliers", out, "--by=card", f"--exclude=card=@{frozen}"]) == code, value
+            said = capsys.readouterr()
+            assert ("frozen.csv, line 2" if code else "1 of 2 values matched") in said.err
+        assert len(said.out.splitlines()) == len(MISSPELT)
+        with pytest.raises(kestrel.errors.InputError, match="would be listed"):
+            kestrel.outliers(out, exclude={"card": [written]})
+    pq.write_table(pa.table({"card": [4003]}), tmp_path / "frozen.parquet")
+    for option in f"--exclude=card=@{tmp_path}/frozen.parquet", "--exclude=card=4003", "--where=card!=4003":
+        assert cli.main(["outliers", out, option]) == 3
+    assert len(kestrel.outliers(out, where="card != '4003'")) == len(MISSPELT)
+
+
+def test_a_card_is_left_out_without_those_that_resemble_it(tmp_path):
+    out = of_cards(tmp_path, ["7", "007", "ab", "AB", "Shell", "Shell Station"])
+    listed = kestrel.outliers(out, exclude={"card": ["7", "AB", "Shell Shop"]})
+    assert set(listed["card"].to_pylist()) == {"007", "ab", "Shell", "Shell Station"}
+
+
+@pytest.mark.parametrize("written", ["0xa1b2", "A1:B2", "C7"])
+def test_bytes_that_are_misspelt_are_refused_too(tmp_path, written):
+    out = of_cards(tmp_path, [b"\xa1\xb2", b"C7", b"\x01"])
+    with pytest.raises(kestrel.errors.InputError, match="would be listed"):
+        kestrel.outliers(out, exclude={"card": [written]})
+
+
+def test_spaces_do_not_count_around_a_number_and_a_remark_is_refused_with_its_line(left_out, capsys):
+    assert left_out("--exclude=card=@frozen", "why, card\na, 1\nb,2 \n") == {1, 2}
+    assert left_out("--exclude=card=@frozen", "1\n2\n\n3 stolen\n4\n") is None
+    assert "'3 stolen' (frozen, line 4)" in capsys.readouterr().err
 
 
 @pytest.mark.parametrize("bound", ["1,000", "1e3", "1.000,50", "1 000", "$100", "100."])
@@ -121,10 +192,10 @@ def test_python_takes_no_file_for_its_values(result, tmp_path, form):
 @pytest.mark.parametrize("separator", ["\n", "\r\n", ",", ", ", " "])
 def test_python_takes_no_text_of_several_values_for_one(result, separator):
     text = f"{LONG}{separator}{LONG + 1}{separator}"
-    with pytest.raises(kestrel.errors.InputError, match="no point has"):
-        kestrel.outliers(result, exclude={"long": text})
-    for given, count in ([text], ROWS), (str(LONG), ROWS - 1):
-        assert len(kestrel.outliers(result, exclude={"long": given})) == count
+    for given in text, [str(LONG + 2), text]:
+        with pytest.raises(kestrel.errors.InputError, match="no point has"):
+            kestrel.outliers(result, exclude={"long": given})
+    assert len(kestrel.outliers(result, exclude={"long": str(LONG)})) == ROWS - 1
 
 
 @pytest.mark.parametrize(
@@ -147,9 +218,8 @@ def test_an_option_that_would_leave_nothing_out_is_refused(left_out, option):
     assert left_out(option, "C1\n") is None
 
 
-def test_cards_are_known_as_other_programs_write_them(left_out, tmp_path):
-    assert left_out("--exclude=long=@frozen", f'{LONG + 1}.0\n\'{LONG + 2}\n="{LONG + 3}"') == {1, 2, 3}
-    pq.write_table(pa.table({"code": ["C1", "C2 ", None]}), tmp_path / "list.parquet")
+def test_cards_may_come_in_parquet_alone_or_in_quotes(left_out, tmp_path):
+    pq.write_table(pa.table({"code": ["C1", "C2", None]}), tmp_path / "list.parquet")
     assert left_out("--exclude=code=@list.parquet") == {1, 2}
     assert left_out("--exclude=code=C1") == {1}
     assert left_out("--exclude=code=@frozen", 'code\n"SHOP  4411"\nC1') == {1}

@@ -12,7 +12,7 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 from kestrel import cli, errors
-from kestrel.io.value_list import Title, read_values
+from kestrel.io.value_list import read_values
 from kestrel.results.folder import FolderResult
 
 ROWS, BOT, COPIES = 6000, 900, 400
@@ -111,29 +111,32 @@ def test_frozen_cards_and_those_of_the_last_list_make_way_for_others(ask, nights
     "text",
     [
         "007\n8\n",
-        '\ufeff"007"\r\n\r\n 8 ',
+        '\ufeff"007"\r\n\r\n8',
         "card_id\n007\n8\n",
-        'Frozen cards\n\nsince;Card ID\n"a;b";007\n;\nc;8\n',
+        '\nsince;Card ID\n"a;b";007\n;\nc;8\n',
         "CARD_ID\tnote\r007\tx, y\r8\t\r",
     ],
 )
 def test_a_list_of_cards_is_read_however_it_was_saved(tmp_path, text):
     (path := tmp_path / "frozen").write_bytes(text.encode())
-    assert [each for each in read_values(path, "card_id") if not isinstance(each, Title)] == ["007", "8"]
+    assert read_values(path, "card_id") == ["007", "8"]
 
 
 @pytest.mark.parametrize(
     ("data", "message"),
     [
-        (b"card,since\n1,2\n", "none is headed card_id"),
+        (b"card,since\n1,2\n", "line 1: .* is more than one value"),
+        (b"1\n2;lost\n", "line 2: .* is more than one value"),
+        (b"Frozen\n\ncard_id;why\n1;a\n", "line 3: .* is a header, but not the first line"),
         (b"card_id,CARD_ID\n1,2\n", "several columns called"),
-        (b"note,card_id\na,b,1\n", "does not fit its header"),
-        (b'card_id\n"1\n2\n', "not valid CSV"),
+        (b"note,card_id\na,b,1\n", "line 2: .* does not fit the header"),
+        (b"card_id,note\n1,a\n2\n", "line 3: .* does not fit the header"),
+        (b'card_id\n"1\n2\n', "line 2: .* not valid CSV"),
         (b"4.11111E+15\n", "rounded"),
         (b"4E+15\n", "rounded"),
         (b"4.11111111111101e+15\n", "rounded"),
-        (b'card_id,why\n4000,"Big Al\n4001,x\n4002,Pizza 12"\n', "line 2 opens a quote"),
-        (b'why;card_id\n";4000\n";4001\n', "line 2 opens a quote"),
+        (b'card_id,why\n4000,"Big Al\n4001,x\n4002,Pizza 12"\n', "line 2: .* opens a quote"),
+        (b'why;card_id\n";4000\n";4001\n', "line 2: .* opens a quote"),
         ("1\n2\n".encode("utf-16-le"), "UTF-8"),
     ],
 )

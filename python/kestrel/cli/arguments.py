@@ -172,6 +172,15 @@ def ranking(arguments: argparse.Namespace, report: dict) -> dict:
     return chosen | {"exclude": exclude, "new_since": earlier}
 
 
+def print_matches(result, chosen: dict) -> None:
+    """Says how many values of each `--exclude` some point has. `chosen` is what `ranking` gave."""
+    for name, values in chosen["exclude"].items():
+        if given := len({value for value in values if value is not None}):
+            count = min(given, result.count_held(name, values, chosen["batch"]))
+            within = " in those batches" * bool(chosen["batch"])
+            print(f"note: --exclude {name}: {count:,} of {given:,} values matched{within}", file=sys.stderr)
+
+
 def add_cluster_option(parser: argparse.ArgumentParser) -> None:
     """Adds `--cluster`."""
     parser.add_argument("--cluster", metavar="FILE", help="the cluster.toml (default: $KESTREL_CLUSTER)")

@@ -72,7 +72,9 @@ def register(commands) -> None:
 
 def _run(arguments) -> None:
     result = shared.open_result(arguments)
-    found = result.outliers(arguments.top, **shared.ranking(arguments, result.report))
+    chosen = shared.ranking(arguments, result.report)
+    found = result.outliers(arguments.top, **chosen)
+    shared.print_matches(result, chosen)
     if not arguments.quiet:
         _print_groups(result.report["duplicate_groups"])
     if arguments.batch and not len(found):

@@ -26,8 +26,10 @@ def _run(arguments) -> None:
     from kestrel.report import render
 
     result, name = shared.open_result(arguments), Path(arguments.source).absolute().name
+    chosen = shared.ranking(arguments, result.report)
     with result.reading():
-        page = render(result, name, shared.ranking(arguments, result.report)).encode(errors="replace")
+        page = render(result, name, chosen).encode(errors="replace")
+    shared.print_matches(result, chosen)
     if arguments.output == "-":
         sys.stdout.buffer.write(page)
         return

@@ -5,7 +5,7 @@ import io
 import os
 import re
 import uuid
-from collections.abc import Callable, Iterable, Mapping, Sequence
+from collections.abc import Iterable, Mapping, Sequence
 from decimal import Decimal
 from typing import Any, NamedTuple
 
@@ -13,11 +13,12 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
 
-from kestrel.core.text import from_cell, with_stray_bytes
+from kestrel.core.result_format import wide_id_type
+from kestrel.core.text import from_cell, texts, with_stray_bytes
 from kestrel.errors import InputError
 from kestrel.io.drift import may_be_rounded, parse_type
 from kestrel.io.keys import hashes
-from kestrel.io.value_list import Cell, Remarked, Title, is_like_a_file, parts_of
+from kestrel.io.value_list import Cell, is_like_a_file, quoted
 from kestrel.results.clock_times import is_clock_time, parse_clock_time
 from kestrel.results.reader import Among
 
@@ -35,9 +36,6 @@ _FAR_TIME = re.compile(r"((?:-\d+|\d{5,})-\d\d-\d\d(?:[ T][\d:.]+)?)(?:\+00:00)?
 #: A time whose offset has seconds, as most zones' had before 1900. Arrow cannot parse that either.
 _MEAN_TIME = re.compile(r"(.+)([+-])(\d\d):([0-5]\d):([0-5]\d)")
 
-#: Spaces at either end of UTF-8, unbreakable and ideographic ones included. Kept text need not be valid, so this is for bytes.
-_PADDING = r"\A{0}|{0}\z".format(r"(\s|\xc2\xa0|\xe3\x80\x80)+")
-
 
 class _Unquoted(str):
     """What the user may have meant by a value that is taken to the letter."""
@@ -46,7 +44,7 @@ class _Unquoted(str):
 
 
 class _Bare(str):
-    """A value of `--where` without quotes, or of `exclude` outside a list, which the user may have meant for a list."""
+    """A value of `--where` without quotes, which the user may have meant for a list, or for another spelling."""
 
     __slots__ = ()
 
@@ -63,12 +61,9 @@ class Condition(NamedTuple):
         listed = " or ".join(shown) if len(shown) <= 5 else f"one of {len(shown):,} values"
         return f"{self.column} {'is not' if self.operator == '!=' else self.operator} {listed}"
 
-    def doubts(self, split: Callable[[str], list[str]] = parts_of) -> dict[str, list[str]]:
-        """Each value that may be a list, or a card with a remark, with those of its parts that are not values too."""
-        plain = {value for value in self.values if isinstance(value, str)}
-        unquoted = (str(value) for value in self.values if isinstance(value, Remarked | _Bare))
-        parts = {value: [part for part in split(value) if part not in plain] for value in unquoted}
-        return {value: own for value, own in parts.items() if own}
+    def bare_values(self) -> list[str]:
+        """The values that `--where` was given without quotes."""
+        return [value for value in self.values if isinstance(value, _Bare)]
 
 
 def conditions(where: Where, exclude: Mapping[str, Any] | None, names: Sequence[str]) -> list[Condition]:
@@ -100,7 +95,7 @@ def _excluded(name: str, given: Any) -> list[Any]:
         raise InputError(
             f"the values for {name} look like a file; give a list of the values themselves, without line ends"
         )
-    return [_Bare(given)] if isinstance(given, str) else values
+    return values
 
 
 def _listed(name: str, given: Any) -> list[Any]:
@@ -149,7 +144,7 @@ class Filter:
         self.conditions = tests
         #: The columns that a piece must have.
         self.columns = list(dict.fromkeys(each.column for each in tests))
-        self._sets: dict[int, tuple[pa.Array, pa.Array]] = {}
+        self._sets: dict[int, pa.Array] = {}
         self._doubts = [
             [value for value in each.values if isinstance(value, _Unquoted) and each.values.count(value) == 1]
             for each in tests
@@ -161,15 +156,19 @@ class Filter:
             column = piece[name]
             try:
                 piece = piece.filter(self._test(number, column, operator, values))
+            except InputError:
+                raise
             except _UNFIT:
-                unfit = (value for value in values if not _fits(column[:0], operator, value))
+                unfit = quoted(_first_unfit(column[:0], operator, values))
                 raise InputError(
-                    f"column {name!r} is {column.type}, and cannot be compared with {next(unfit, values)!r}"
+                    f"column {name!r} is {column.type}, and cannot be compared with {unfit}"
+                    + "; give each value alone, with no title, remark or mark" * isinstance(values[0], Cell)
                 ) from None
         return piece
 
-    def among(self, types: Mapping[str, str]) -> Among | None:
-        """A test that every passing row passes, and that a node can apply to columns of these types."""
+    def among(self, report: dict[str, Any]) -> Among | None:
+        """A test that every passing row passes, and that a node can apply to the result with this report."""
+        types = {"id": wide_id_type(report)} | (report.get("kept") or {})
         for name, operator, values in self.conditions:
             written = types[name]
             kind = pa.uuid() if written == str(pa.uuid()) else parse_type(written)
@@ -187,10 +186,8 @@ class Filter:
     ) -> pa.ChunkedArray:
         if operator in _ORDERS:
             return _in_order(column, operator, values[0])
-        if (sets := self._sets.get(number)) is None:
-            from_files = [each.encode() for each in _spellings(values) if isinstance(each, Cell)]
-            sets = self._sets[number] = _value_set(column, values), pa.array(from_files, pa.binary())
-        wanted, cells = sets
+        if (wanted := self._sets.get(number)) is None:
+            wanted = self._sets[number] = _value_set(column, values)
         for meant in self._doubts[number] if column.type == pa.string() else ():
             if pc.any(pc.equal(column, meant)).as_py():
                 name = self.conditions[number].column
@@ -199,24 +196,24 @@ class Filter:
                     f"put a space before the operator, as in \"{name} {operator} '{meant}'\""
                 )
         is_among = pc.is_in(comparable(column), wanted)
-        if column.type == pa.string() and len(cells):
-            unpadded = pc.replace_substring_regex(column.cast(pa.binary()), _PADDING, "")
-            is_among = pc.or_(is_among, pc.is_in(unpadded, cells))
         return is_among if operator == "=" else pc.invert(is_among)
 
 
+_TEXT = pa.string()
 _HASHED = pa.string(), pa.binary(), pa.uuid()
 _UNFIT = pa.ArrowException, ValueError, ArithmeticError
 
 
-def _fits(column: pa.ChunkedArray, operator: str, value: Any) -> bool:
-    try:
-        _in_order(column, operator, value) if operator in _ORDERS else _value_set(column, [value])
-    except InputError:
-        raise
-    except _UNFIT:
-        return False
-    return True
+def _first_unfit(column: pa.ChunkedArray, operator: str, values: list[Any]) -> Any:
+    """The first value that the column cannot be compared with. An order has only one."""
+    while len(values) > 1 and operator not in _ORDERS:
+        half = values[: len(values) // 2]
+        try:
+            _value_set(column, half)
+            values = values[len(half) :]
+        except _UNFIT:
+            values = half
+    return values[0]
 
 
 def _in_order(column: pa.ChunkedArray, operator: str, text: str) -> pa.ChunkedArray:
@@ -238,26 +235,26 @@ def _in_order(column: pa.ChunkedArray, operator: str, text: str) -> pa.ChunkedAr
     return pc.call_function(_ORDERS[operator], [column, bound])
 
 
-def _spellings(values: list[Any]) -> list[Any]:
+def spellings(values: list[Any]) -> list[Any]:
     """The values, and for each that a CSV has marked as no formula, the text itself."""
-    marked = (each for each in values if isinstance(each, str) and "'" in each)
-    return [
-        *values,
-        *(
-            type(each)(from_cell(each).strip() if isinstance(each, Cell) else from_cell(each))
-            for each in marked
-        ),
-    ]
+    return [*values, *(from_cell(each) for each in values if isinstance(each, str) and "'" in each)]
+
+
+def as_text(value: Any) -> str:
+    """The value as `outliers` would list it in a column of text."""
+    if isinstance(value, str) or type(value) is int:
+        return str(value)
+    scalar = _scalar(value, pa.string())
+    is_bytes = isinstance(scalar, pa.BinaryScalar)
+    return texts(pa.chunked_array([pa.repeat(scalar if is_bytes else scalar.cast(pa.string()), 1)]))[0]
 
 
 def _value_set(column: pa.ChunkedArray, values: list[Any]) -> pa.Array:
     """Each value is one that the column could hold, or the text that `outliers` lists for one."""
-    plain = comparable(column)
-    values = [
-        each
-        for each in _spellings(values)
-        if not isinstance(each, Title) or _fits(column[:0], "=", str(each))
-    ]
+    plain, values = comparable(column), spellings(values)
+    is_text = plain.type in (pa.string(), pa.binary())
+    if not is_text:
+        values = [each.strip() if isinstance(each, Cell) else each for each in values]
     if pa.types.is_integer(column.type):
         # Another result may have had the column as decimals, and so a list has them.
         values = [_without_zeros(value) for value in values if not _has_fraction(value)]
@@ -268,12 +265,21 @@ def _value_set(column: pa.ChunkedArray, values: list[Any]) -> pa.Array:
         ]
     if column.type == pa.bool8():
         column = plain
-    if plain.type not in (pa.string(), pa.binary()):
+    if not is_text:
         values = [None if isinstance(value, str) and not value else value for value in values]
-    scalars = [_scalar(value, column.type) for value in values]
-    wanted = pa.chunked_array([[scalar.cast(plain.type) for scalar in scalars]], plain.type)
+    # A cast of each value by itself would take a minute for a million.
+    by_type: dict[pa.DataType, list[Any]] = {_TEXT: []}
+    is_parsed = column.type == pa.string() or pa.types.is_integer(column.type)
+    for value in values:
+        if is_parsed and (isinstance(value, str) or type(value) is int):
+            by_type[_TEXT].append(str(value))
+        else:
+            scalar = _scalar(value, column.type)
+            by_type.setdefault(scalar.type, []).append(scalar)
+    arrays = (pa.array(own, kind).cast(plain.type) for kind, own in by_type.items() if own)
+    wanted = pa.chunked_array(list(arrays), plain.type)
     if plain.type == pa.string():
-        raw = [with_stray_bytes(value) for value in values if isinstance(value, str)]
+        raw = [with_stray_bytes(value) for value in values if isinstance(value, str) and "\\" in value]
         wanted = pa.chunked_array([*wanted.chunks, pa.array(raw, pa.binary()).view(pa.string())])
     return comparable(wanted).combine_chunks()
 

@@ -38,7 +38,8 @@ def outliers(
         Lists each value of this kept column once, with its highest-scoring point. `count` then says how many of its
         points score at least as high as the last row does.
     exclude : mapping from a kept column to its values, optional
-        Leaves out the points that have any of them. Others take their places.
+        Leaves out the points that have any of them. Others take their places. A value that no point has is refused if
+        it resembles one that would be listed, as `4003` does `00004003`.
     new_since : an earlier folder, optional
         Likewise leaves out the ids, or the values of `by`, that it lists with the same `top`, `where` and `by`.
 

@@ -3,7 +3,7 @@
 from __future__ import annotations
 
 from abc import ABC, abstractmethod
-from collections.abc import Mapping, Sequence
+from collections.abc import Iterable, Mapping, Sequence
 from contextlib import AbstractContextManager, nullcontext
 from typing import TYPE_CHECKING, Any
 
@@ -51,6 +51,18 @@ class Questions(ABC):
         with self.reading(), (self if new_since is None else new_since).reading():
             earlier = None if new_since is None else new_since.rows
             return ranking.rank(self.rows, top, conditions.reusable(where), batch, by, exclude, earlier)
+
+    def count_held(self, column: str, values: Iterable[Any], batch: str | Sequence[str] | None = None) -> int:
+        """How many of these values of a column some point has, or with `batch`, some point of those batches."""
+        from kestrel.results.exclusions import held
+        from kestrel.results.ranking import batch_names, require_kept
+
+        with self.reading():
+            require_kept(self.rows, [column] * (column != "id"))
+            if batch is None:
+                return len(held(self.rows, column, list(values)))
+            batches = batch_names(self.rows, [batch] if isinstance(batch, str) else list(batch))
+            return len(held(self.rows, column, list(values), batches)) if batches else 0
 
     def groups(self, members: int | None = None, *, by: str | None = None) -> pa.Table:
         """The groups of near-duplicates, or the points of one, as `kestrel.groups` gives them."""

@@ -8,7 +8,7 @@ import pyarrow as pa
 import pyarrow.compute as pc
 import pyarrow.parquet as pq
 
-from kestrel.core.result_format import id_type_of
+from kestrel.core.result_format import id_type_of, wide_id_type
 from kestrel.results.nearest import Nearest
 
 #: In place of a part's runs of members: each of its rows is a copy of its first neighbour, and in that point's group.
@@ -104,6 +104,11 @@ class RowReader(Rankable, Protocol):
 
     def first_neighbors(self, part: int) -> tuple[np.ndarray, np.ndarray]:
         """The id of each of the part's rows, and that of its first neighbour."""
+
+
+def with_typed_ids(result: Rankable, piece: pa.Table) -> pa.Table:
+    """The piece with its first column, `id`, in 64 bits of the result's sign. A cluster stores every id as uint64."""
+    return piece.set_column(0, "id", piece["id"].cast(wide_id_type(result.report), safe=False))
 
 
 def scores_of(rows: pa.Table | pa.RecordBatch) -> tuple[np.ndarray, np.ndarray]:

@@ -1,14 +1,12 @@
 """Which batches of an earlier result `new_since` compares with those that were asked of a later one."""
 
 import re
-from collections.abc import Iterable, Sequence
+from collections.abc import Sequence
 from fnmatch import fnmatchcase
 
 from kestrel.core.batch_order import date_of, oldest_first
 from kestrel.errors import InputError
 from kestrel.results.reader import Rankable
-
-_DATE_LENGTH = len("2026-03-30")
 
 
 def matching(batches: Sequence[str], patterns: Sequence[str]) -> list[str]:
@@ -20,56 +18,52 @@ def matching(batches: Sequence[str], patterns: Sequence[str]) -> list[str]:
 def stand_ins(later: Rankable, patterns: Sequence[str], earlier: Rankable) -> list[str]:
     """The batches of `earlier` that match, and its newest in place of the patterns that match none.
 
-    A *period* stands in for a period, however many slices each has. That is a day if whole days were asked for, and
-    otherwise a name up to its first dot. Raises `InputError` if the names do not show what to compare.
+    A whole day is compared with a whole day, however it was selected, and slices with their namesakes.
+    Raises `InputError` if the names do not show what to compare.
     """
-    known = oldest_first(earlier.report.get("batches", []))
-    own = matching(known, patterns)
-    own_names = set(own)
-    unmatched = [
-        each for each in patterns if not (matching(own, [each]) if "*" in each else each in own_names)
-    ]
-    lacking = matching(oldest_first(later.report["batches"]), unmatched)
-    is_dated = all(map(date_of, lacking))
-    is_by_day = is_dated and all(len(_stem(each)) <= _DATE_LENGTH for each in unmatched)
+    known, batches = (oldest_first(each.report.get("batches", [])) for each in (earlier, later))
+    selected, own = set(matching(batches, patterns)), matching(known, patterns)
+    partly = {_day(name) for name in batches if name not in selected}
+    days = set(map(_day, selected))
+    whole = days - partly if days & partly else days | set(map(_day, own))
+    chosen = {*own, *(name for name in known if _day(name) in whole)}
 
-    def by_period(names: Iterable[str]) -> dict[str, list[str]]:
-        periods: dict[str, list[str]] = {}
-        for name in names:
-            periods.setdefault(name[:_DATE_LENGTH] if is_by_day else _stem(name), []).append(name)
-        return periods
-
-    own_periods, known_periods, given, whole = map(
-        by_period, (own, known, unmatched, later.report["batches"])
-    )
-    others = [name for name in reversed(known) if name not in own_names]
-    others = [name for name in others if is_dated and date_of(name)] or others
-    spare = [pair for pair in by_period(others).items() if pair[0] not in own_periods]
-
-    chosen, singles = [], 0
-    for period, wanted in reversed(by_period(lacking).items()):
-        if not is_by_day and period not in given:
+    unmatched = [each for each in patterns if not (matching(own, [each]) if "*" in each else each in chosen)]
+    periods: dict[str, list[str]] = {}
+    for name in matching(batches, unmatched):
+        periods.setdefault(_day(name) if _day(name) in whole else _stem(name), []).append(name)
+    for period, wanted in reversed(periods.items()):
+        period_of = _day if period in whole else _stem
+        given = [each for each in dict.fromkeys(unmatched) if _stem(each) == period]
+        if not (given or (period in whole and date_of(period))):
             raise _unclear(earlier, wanted[0])
-        asked = [each for each in dict.fromkeys(given.get(period, ())) if matching(wanted, [each])]
-        if period in known_periods or not spare:
-            singles += len(asked)
+        asked = [each for each in given if matching(wanted, [each])]
+        spare = [name for name in reversed(known) if name not in chosen]
+        spare = [name for name in spare if date_of(period) and date_of(name)] or spare
+        taken = set(map(period_of, chosen))
+        old = next((each for each in map(period_of, spare) if each not in taken), None)
+        if old is None or period in map(period_of, known):
+            chosen.update(() if period in whole else spare[: len(asked)])
             continue
-        old_period, candidates = spare.pop(0)
-        moved = [old_period + each[len(period) :] for each in given.get(period, ())]
-        # A period's only batch, if it has no slice's name, is that period.
-        namesakes = [] if whole[period] == [period] == given.get(period) else matching(candidates, moved)
-        if namesakes and all(matching(namesakes, [old_period + each[len(period) :]]) for each in asked):
-            chosen += namesakes
-        elif len(wanted) == len(whole[period]) or namesakes == candidates:
-            chosen += candidates
+        candidates = [name for name in spare if period_of(name) == old]
+        moved = {each: old + each[len(period) :] for each in given}
+        namesakes = matching(candidates, list(moved.values()))
+        if all(name in selected for name in batches if period_of(name) == period):
+            chosen.update(candidates)
+        elif namesakes == candidates or all(matching(namesakes, [moved[each]]) for each in asked):
+            chosen.update(namesakes)
         else:
             raise _unclear(earlier, wanted[0])
-    taken = set(chosen)
-    return own + chosen + [name for name in others if name not in taken][:singles]
+    return [name for name in known if name in chosen]
 
 
 def _stem(name: str) -> str:
     return re.split(r"[.*]", name, maxsplit=1)[0]
+
+
+def _day(name: str) -> str:
+    """The date that begins the name, or else all before its first dot."""
+    return str(date_of(name) or _stem(name))
 
 
 def _unclear(earlier: Rankable, batch: str) -> InputError:

@@ -7,6 +7,8 @@ import pyarrow.parquet as pq
 import pytest
 from kestrel import errors
 from kestrel.cluster.catalog import pins
+from kestrel.cluster.storage.scans import NUMBERS_MAX
+from kestrel.results.exclusions import SOUGHT_AT_ONCE
 
 K, NIGHT_ROWS = 5, 2000
 KEEP = ["night", "card"]
@@ -60,6 +62,22 @@ def test_tonights_cards_are_ranked_against_the_window(rig, window, tmp_path):
         result.outliers(batch=["n7", "n0"])
     with pytest.raises(errors.InputError, match="batch is empty"):
         result.outliers(batch=[])
+
+
+def test_frozen_cards_are_counted_on_the_nodes_and_a_misspelt_one_is_refused(rig, window, tmp_path):
+    """The list takes two scans, and each has some of the cards."""
+    assert SOUGHT_AT_ONCE <= NUMBERS_MAX
+    run(rig, "frozen", KEEP)
+    cards = window.outliers(5, where={"night": 2}, by="card")["card"].to_pylist()
+    values = [cards[0], *(f"gone-{number}x" for number in range(SOUGHT_AT_ONCE)), cards[1]]
+    command = "outliers", "frozen", "--batch=n2", "--by=card", "--top=3", f"--exclude=card=@{tmp_path}/list"
+    (tmp_path / "list").write_text("\n".join(values))
+    done = rig.kestrel(*command)
+    assert [line.split(",")[0] for line in done.stdout.splitlines()[1:]] == cards[2:]
+    assert f"2 of {len(values):,} values matched" in done.stderr
+    (tmp_path / "list").write_text(f"{cards[0]}\n{cards[1].upper()}\n")
+    refused = rig.kestrel(*command, check=False)
+    assert refused.returncode == 3 and "list, line 2" in refused.stderr and not refused.stdout
 
 
 def test_a_result_keeps_its_columns_after_the_window_rolls(rig, window, tmp_path):

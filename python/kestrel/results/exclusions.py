@@ -1,0 +1,132 @@
+"""Which of a user's values some point has, and the refusal of those that were meant for a point but miss it.
+
+A value matches only as it is written. `canonical` serves to refuse, and never to match. It is applied to the points
+that are about to be listed, since no other miss can change the list, so its cost does not grow with the result.
+"""
+
+import re
+import unicodedata
+from collections.abc import Iterator, Sequence
+from decimal import Decimal
+from typing import Any
+
+import pyarrow as pa
+
+from kestrel.core.text import texts
+from kestrel.errors import InputError
+from kestrel.io.value_list import quoted
+from kestrel.results.conditions import Condition, Filter, as_text, comparable, spellings
+from kestrel.results.reader import Rankable, with_typed_ids
+
+#: A node picks the rows of up to this many values in one scan. For more, the client would fetch whole columns.
+SOUGHT_AT_ONCE = 1 << 17
+#: Arrow hashes the values anew for each table that it tests, so small pieces are gathered up to this many rows.
+_ROWS_AT_ONCE = 1 << 22
+
+#: A number with a fraction or an exponent, perhaps in quotes. In `1.000` the point may mark thousands.
+_NUMBER = re.compile(r"\W*(?!\d{1,3}[.,]\d{3}\W*\Z)(\d+(?:[.,]\d+|(?=e))(?:e[-+]?\d{1,2})?)\W*")
+_MARKS = re.compile(r"[\W_]+")
+_LEADING_ZEROS = re.compile(r"(?<!\d)0+(?=\d)")
+_WORD = re.compile(r"[\w.+-]+")
+_GROUPED_DIGITS = re.compile(r"(?<!\w)\d+(?: \d+)+(?!\w)")
+_ITEM = re.compile(r"[^,;|\t\r\n]+")
+
+
+def canonical(text: str) -> str:
+    """What is left of a value without spaces, quotes, marks, accents, letter case, leading zeros and number formats."""
+    folded = unicodedata.normalize("NFKD", text).casefold()
+    if number := _NUMBER.fullmatch(folded):
+        folded = f"{Decimal(number[1].replace(',', '.')).normalize():f}"
+    return _LEADING_ZEROS.sub("", _MARKS.sub("", folded).removeprefix("0x")) or folded.strip()
+
+
+def parts_of(text: str, *, every_word: bool = False) -> list[str]:
+    """The values that a text would name if it were a list, or cards with a remark."""
+    if text.isalnum():
+        return []
+    items = [item.strip(" '\"()[]{}") for item in _ITEM.findall(text)]
+    words = [word.strip(".") for word in _WORD.findall(text) if every_word or re.search(r"\d", word)]
+    words += _GROUPED_DIGITS.findall(text)
+    return [part for part in (*(items if len(items) > 1 else ()), *words) if part not in ("", text.strip())]
+
+
+def held(result: Rankable, column: str, values: list[Any], batches: Sequence[str] = ()) -> pa.ChunkedArray:
+    """Those of `values` that some point of `batches` has, once each. A cluster's nodes send only such points."""
+    sought, names = Filter([Condition(column, "=", values)]), [column] * (column != "id")
+
+    def pieces() -> Iterator[pa.Table]:
+        among = sought.among(result.report)
+        if not (among and result.has_batches):
+            yield from result.kept(names, batches)
+            return
+        for start in range(0, len(among.numbers) or 1, SOUGHT_AT_ONCE):
+            some = among.numbers[start : start + SOUGHT_AT_ONCE]
+            yield from result.kept(names, batches, among._replace(numbers=some))
+
+    def distinct(gathered: list[pa.Table]) -> list[pa.Array]:
+        passing = sought.passing(with_typed_ids(result, pa.concat_tables(gathered)))
+        return [pa.chunked_array([*found, comparable(passing[column]).unique()]).unique()]
+
+    found: list[pa.Array] = []
+    gathered: list[pa.Table] = []
+    rows = 0
+    for piece in pieces():
+        if rows >= _ROWS_AT_ONCE:
+            found, gathered, rows = distinct(gathered), [], 0
+        gathered.append(piece)
+        rows += len(piece)
+    return pa.chunked_array(distinct(gathered))
+
+
+def refuse_near_misses(
+    result: Rankable, excluded: Condition, listed: pa.ChunkedArray, batches: Sequence[str]
+) -> None:
+    """Raises `InputError` for a value that no point of `batches` has, if it resembles one of the `listed` values.
+
+    Only text and bytes need this. A column of any other type refuses what it cannot parse.
+    """
+    column, distinct = excluded.column, pa.chunked_array([comparable(listed).unique()])
+    shown = texts(distinct)
+    if listed.type in (pa.string(), pa.large_string()):
+        twins = {canonical(text): text for text in shown}
+    elif listed.type in (pa.binary(), pa.large_binary()) or pa.types.is_fixed_size_binary(listed.type):
+        twins = {canonical(text): text for text in shown}
+        twins |= {canonical(bytes.fromhex(text).decode(errors="replace")): text for text in shown}
+    else:
+        return
+    twins.pop("", None)
+    # Among names such as `Shell Station`, one word is no sign of a remark.
+    every_word, header = not any(" " in text.strip() for text in shown), canonical(column)
+
+    def twin_of(value: Any) -> str | None:
+        whole = canonical(text := as_text(value))
+        # A file that does not end its last line runs into the header of one that is joined to it.
+        forms = whole, whole.removesuffix(header), *map(canonical, parts_of(text, every_word=every_word))
+        return next((twins[form] for form in forms if form in twins), None)
+
+    suspects = [(value, twin) for value in excluded.values if (twin := twin_of(value))] if twins else []
+    if not suspects:
+        return
+    exact = set(texts(held(result, column, [value for value, _ in suspects], batches)))
+    for value, twin in suspects:
+        if exact.isdisjoint(spellings([as_text(value)])):
+            raise InputError(
+                f"no point has {quoted(value)} for its {column}, but {twin!r} would be listed, which differs only in "
+                "spaces, marks, accents, letter case, zeros or a remark; write each value alone and just as it is "
+                "listed, or remove it if it means something else"
+            )
+
+
+def refuse_lists(result: Rankable, condition: Condition) -> None:
+    """Raises `InputError` for a `--where` such as `card=C1,C2`, if no point has that value and some have a part of it."""
+    name = condition.column
+    if (result.report.get("kept") or {}).get(name) != "string":
+        return
+    for value in condition.bare_values():
+        if parts := [part for part in parts_of(value) if part not in condition.values]:
+            found = set(texts(held(result, name, [value, *parts])))
+            if found and found.isdisjoint(spellings([value])):
+                raise InputError(
+                    f"no point has {value!r} for its {name}, but some have {min(found)!r}; give each value a --where "
+                    f"of its own, or put that very value in quotes, as in \"{name} {condition.operator} 'a,b'\""
+                )
