@@ -266,14 +266,6 @@ def test_the_pandas_index_of_a_file_whose_name_is_not_utf8_is_not_passed_over(tm
         kestrel.knn(path, 3)
 
 
-@pytest.mark.parametrize("keep", [[], ["--keep=card"]])
-def test_ids_that_are_durations_are_the_integers_that_parquet_holds(tmp_path, keep):
-    ids = pa.array(range(len(VECTORS)), pa.duration("s"))
-    pq.write_table(table().set_column(0, "id", ids).append_column("card", ids), tmp_path / "a.parquet")
-    given = f"{tmp_path}/a.parquet", f"{tmp_path}/out"
-    assert cli.main(["knn", *given, *keep]) == cli.main(["verify", *given]) == 0
-
-
 def test_a_file_added_to_a_folder_that_is_named_like_a_version_is_noticed(tmp_path):
     (folder := tmp_path / "cards@v2").mkdir()
     pq.write_table(table(), folder / "a.parquet")

@@ -34,6 +34,11 @@ pub enum Problem {
     NoRoomForIds(std::io::Error),
     #[error("is {0}, which is not read; convert it to Parquet, CSV, .npy, .fvecs or .fbin")]
     Format(&'static str),
+    #[error(
+        "is not Parquet or .npy, and its name does not say which numbers it holds; \
+         end the name with .fbin, .f16bin, .u8bin, .i8bin, .fvecs or .bvecs"
+    )]
+    UnknownMatrix,
     #[error("has no rows; give at least one point")]
     NoRows,
     #[error("is truncated, damaged, or neither Parquet nor .npy ({0}); write or copy it again")]
@@ -56,9 +61,10 @@ pub enum Problem {
     #[error("column \"{0}\" does not hold floats or integers; cast it to float32, or leave it out")]
     FeatureType(String),
     #[error(
-        "column \"{0}\" is a Period of pandas, which is stored as a count from 1970; convert it to text or a number"
+        "column \"{0}\" is a time, a duration, a Period of pandas or another library's type; \
+         convert it to a plain number, in one unit everywhere"
     )]
-    Period(String),
+    Unit(String),
     #[error("holds {0}; save a two-dimensional array of float32, one row for each point")]
     ArrayType(String),
     #[error("has vectors of {0} dimensions; from 1 to {DIM_MAX} are supported")]

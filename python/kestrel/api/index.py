@@ -20,6 +20,7 @@ from kestrel.core.options import JobOptions
 from kestrel.core.result_format import require_same_dim
 from kestrel.errors import InputError
 from kestrel.io import inputs
+from kestrel.io.columns import refuse_counters
 from kestrel.io.kept import joinable, types_of
 from kestrel.io.source import Source, refuse_unused_option
 from kestrel.results.id_arrays import type_holding
@@ -90,6 +91,7 @@ class Index:
             "metric": metric,
         }
         with inputs.opened(points, ids, keep=keep, **reading) as source:
+            refuse_counters(source.counters)
             self._build(Rows.of(source), {"reading": reading, "features": source.features}, threads)
             self._settings |= {"unused_option": source.unused_option} if source.unused_option else {}
             source.points.check_unchanged()

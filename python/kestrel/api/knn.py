@@ -20,6 +20,7 @@ from kestrel.api.rescoring import rescored
 from kestrel.core.options import JobOptions, whole_number
 from kestrel.errors import InputError
 from kestrel.io import inputs
+from kestrel.io.columns import refuse_counters
 from kestrel.io.kept import joinable, types_of
 from kestrel.io.source import refuse_unused_option
 from kestrel.results.neighbors import Neighbors, gather
@@ -119,11 +120,13 @@ def knn(
             base = opened(points, ids, keep=keep)
             kept = base.kept
             refuse_unused_option(base)
+            refuse_counters(base.counters)
         else:
             asked = opened(queries, query_ids, keep=keep)
             # A column that the queries keep is none of their features, and so none of the points' either.
             base = opened(points, ids, leave_out=keep if asked.features else ())
             refuse_unused_option(base, asked)
+            refuse_counters(base.counters)
             if scoring := query_scores.scoring(scores):
                 index = Index.of_source(base, threads)
                 found = index.search_rows(index.queries_of(asked), k, scoring, progress)

@@ -1,5 +1,6 @@
 """Kestrel's search as a step of a scikit-learn pipeline."""
 
+import re
 from numbers import Integral
 from typing import Literal, Self
 
@@ -20,6 +21,7 @@ from kestrel.io import columns, frames, inputs
 from kestrel.io.vectors import dense
 from kestrel.runtime import local
 
+_REMEDY = "drop it, or if it is a feature, give X.to_numpy()"
 Mode = Literal["distance", "connectivity"]
 
 
@@ -91,7 +93,9 @@ class KNeighborsTransformer(ClassNamePrefixFeaturesOutMixin, TransformerMixin, B
             raise InputError(f"metric is {self.metric!r}: choose {' or '.join(METRICS)}")
         X = _with_columns(X)
         _refuse_ids(X)
-        self._fit_X, self._labels = self._validated(X, copy=True), _labels(X)
+        matrix, labels = self._validated(X, copy=True), _labels(X)
+        columns.refuse_counters(columns.counters(zip(labels, matrix.T, strict=False)), _REMEDY)
+        self._fit_X, self._labels = matrix, labels
         self.effective_metric_ = self.metric
         self._build_index()
         self.n_samples_fit_ = self._n_features_out = len(self._fit_X)
@@ -185,6 +189,11 @@ class KNeighborsTransformer(ClassNamePrefixFeaturesOutMixin, TransformerMixin, B
         """`X` as a matrix of its own type, so that an integer which float64 would change is seen, and refused."""
         X = dense(X) if sparse.issparse(X) else X
         X = X.sparse.to_dense() if hasattr(getattr(X, "sparse", None), "to_dense") else X
+        for name, dtype in frames.typed_columns(X):
+            if re.search("date|time|duration|period", str(dtype), re.IGNORECASE):  # Its unit would be lost.
+                raise InputError(
+                    f"column {name!r} is {dtype}; convert it to a plain number, in one unit everywhere"
+                )
         matrix = validate_data(self, X, dtype="numeric", **options)
         inputs.refuse_changed(X, matrix, self.round_float64)
         # A frame of mixed types has become float64 by now, so its columns of integers are checked by themselves.
@@ -247,7 +256,7 @@ def _refuse_ids(X) -> None:
         for name, _ in typed
         if name not in floats or columns.fold(name) == "id" or columns.is_saved_index(name)
     ]
-    columns.refuse_ids_among(names, floats, "drop it, or if it is a feature, rename it or give X.to_numpy()")
+    columns.refuse_ids_among(names, floats, _REMEDY)
 
 
 def _check_mode(mode) -> None:

@@ -145,6 +145,7 @@ def _in_this_process(arguments) -> dict:
     from kestrel.cli.progress import Progress
     from kestrel.errors import InputError
     from kestrel.io import staging
+    from kestrel.io.columns import refuse_counters
     from kestrel.io.lake import copies
     from kestrel.io.source import refuse_unused_option
     from kestrel.runtime import local
@@ -174,6 +175,7 @@ def _in_this_process(arguments) -> dict:
         base = shared.open_input(arguments, paths, keep)
         asked = shared.open_input(arguments, query_paths, arguments.keep) if query_paths else None
         refuse_unused_option(base, asked)
+        refuse_counters(base.counters)
         if arguments.radius is not None:
             from kestrel.cli.radius import write_pairs
 

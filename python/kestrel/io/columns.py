@@ -2,7 +2,7 @@
 
 import re
 from collections.abc import Container, Iterable, Iterator, Mapping, Sequence
-from typing import TYPE_CHECKING
+from typing import TYPE_CHECKING, Any
 
 from kestrel.errors import InputError
 
@@ -36,10 +36,13 @@ _LIKE_AN_ID = re.compile(
 )
 #: Names that are as often a measure's, such as `price_idx` or `pK`. They mark an id only if it does not hold floats.
 _LIKE_AN_ID_OR_A_MEASURE = re.compile(
-    rf"((.*_)?(ids|idx|pk)|id_\D.*|level_\d+|no|({_NUMBERED})_?index){_APPENDED}"
+    rf"((.*_)?(ids|idx|pk)|id_\D.*|(level|unnamed)_\d+|no|({_NUMBERED})_?index){_APPENDED}"
 )
+#: In fewer rows, a feature's values may be consecutive by chance.
+_COUNTED_ROWS_MIN = 16
 #: A message lists this many names at most.
 _NAMES_SHOWN = 8
+_REMEDY = "drop it, name it in id_column or keep, or list all the features in vector_column"
 
 
 class AsText(str):
@@ -152,8 +155,7 @@ def of_vectors(
     floats = {name for name, kind in types.items() if pa.types.is_floating(kind)}
     others += [name for name in types if is_saved_index(name) and name not in floats]
     names = [name for name in own if name not in others]
-    remedy = "drop it, name it in id_column or keep, or list all the features in vector_column"
-    refuse_ids_among(names, floats, remedy)
+    refuse_ids_among(names, floats, _REMEDY)
     return names
 
 
@@ -181,6 +183,28 @@ def refuse_ids_among(features: Sequence[str], floats: Container[str], remedy: st
         raise InputError(
             f"the input has {_listed(suspects)}, which may be an id or an index and not a feature; {remedy}"
         )
+
+
+def counters(features: Iterable[tuple[str, Any]]) -> tuple[str, ...]:
+    """The names of the arrays that number the rows, in any order and from any start. None if no other one varies."""
+    import numpy as np
+
+    found, is_needless = [], False
+    for name, values in features:
+        if (rows := len(values)) < _COUNTED_ROWS_MIN or values.dtype.kind not in "biuf":
+            return ()
+        span = values.max().item() - values.min().item()
+        if span == rows - 1 and (np.diff(np.sort(values)) == 1).all() and values[0].item() % 1 == 0:
+            found.append(name)
+        else:
+            is_needless |= span != 0
+    return tuple(found) if is_needless else ()
+
+
+def refuse_counters(names: Sequence[str], remedy: str = _REMEDY) -> None:
+    """Raises `InputError` if there are any. They are `counters` that the user did not choose as features."""
+    if names:
+        raise InputError(f"the input has {_listed(names)}, which only counts its rows; {remedy}")
 
 
 def in_order_of(known: Sequence[str], own: Sequence[str], knower: str, owner: str) -> tuple[str, ...]:

@@ -48,6 +48,8 @@ class CsvFile:
             self._is_row |= np.asarray(cells.is_valid(), bool)
         #: Words the first feature that `batches` found missing, and gave as null.
         self.fault = ""
+        #: Words the first one whose whole digits it changed.
+        self.rounding = ""
 
     def is_empty(self) -> bool:
         """Whether no row has a value."""
@@ -139,7 +141,9 @@ class CsvFile:
         def fault(at: int) -> str:
             found = repr(cells[at].as_py()[:40]) if cells[at].is_valid else "nothing"
             remedy = "mend it, remove any titles and notes, or name the features in --vector-column"
-            if re.search(r"\d[.,]\d{3}\b|\d,\d", found):
+            if " ..." in (cells[at].as_py() or "") and found.startswith("'["):
+                remedy = "it was printed with ... in place of most values, so write the vectors to Parquet"
+            elif re.search(r"\d,\d" if found.startswith("'[") else r"\d[.,]\d{3}\b|\d,\d", found):
                 remedy = "write it with no separator of thousands, and with the decimal mark that other values show"
             return (
                 f"{self._path}: line {self._lines[rows[at]]} has {found} under {name!r}, "
@@ -158,7 +162,34 @@ class CsvFile:
             raise InputError(fault(bisect.bisect_left(range(len(values)), True, key=is_faulty)))
         if floats.null_count:
             self.fault = self.fault or fault(floats.is_null().index(True).as_py())
+        texts, rounded = (values, floats) if kind == pa.float32() else (values.flatten(), floats.flatten())
+        if not self.rounding and (at := _first_changed(texts, rounded)) is not None:
+            row = rows[at if texts is values else pc.list_parent_indices(values)[at].as_py()]
+            self.rounding = (
+                f"{self._path}: line {self._lines[row]} has {texts[at]} under {name!r}, which float32 cannot hold "
+                "exactly; subtract a common offset, or allow rounding with --round-float64 (in Python, round_float64=True)"
+            )
         return floats
+
+
+def _first_changed(texts: pa.Array, floats: pa.Array) -> int | None:
+    """The place of the first whole number that float32 changes. Where all are that large, as times are, any number counts.
+
+    A decimal is unchanged if its float32 prints the same, or if even float64 has no digit for its units.
+    """
+    narrow = floats.to_numpy(zero_copy_only=False)
+    if not len(places := np.flatnonzero((np.abs(narrow) >= 2**24) & np.isfinite(narrow))):
+        return None
+    wide = texts.take(places).cast(pa.float64()).to_numpy()
+    is_suspect = (wide != narrow[places]) & ((wide % 1 == 0) | (len(places) == len(narrow)))
+    for at in places[is_suspect | (np.abs(wide) >= 2**53)].tolist():
+        value = Decimal(text := texts[at].as_py())
+        is_decimal = not text.lstrip("+-").isdigit()
+        if value != float(narrow[at]) and not (
+            is_decimal and (abs(value) > 2**53 or value == Decimal(str(narrow[at])))
+        ):
+            return int(at)
+    return None
 
 
 def lossless_type(numbers: list[pa.Array], holds_ids: bool, holds_amounts: bool) -> pa.DataType:

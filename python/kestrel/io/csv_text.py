@@ -4,7 +4,7 @@ import csv
 import itertools
 import re
 import tempfile
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from functools import partial
 
 import numpy as np
@@ -21,6 +21,8 @@ _SEPARATORS = "\t;,|"
 _VALUE = re.compile(
     rf"{MISSING}|(true|false)$|[-+]?([.,]?\d[\d.,]*(e[-+]?\d+)?|nan|inf)\]*$|\[[\[\s]*[-+.\d]"
 )
+#: What else may stand in a number's place, and may also be a name.
+_GAP = re.compile(r"\W+|none|nil|nat|<na>|[-+]?infinity", re.IGNORECASE)
 #: The names are looked for in so many lines.
 _HEAD_LINES = 100
 _BLOCK_BYTES = 2 << 20
@@ -74,6 +76,23 @@ def split(path: str, lines: Iterator[str]) -> tuple[str, pa.Table, pa.ChunkedArr
     if not any(names[1:]) and any(cells.null_count < len(cells) for cells in table.columns[2:]):
         raise InputError(f"{path} has one name over several columns; remove any title, and name each column")
     return separator, table.remove_column(0), table[0], hidden
+
+
+def refuse_row_as_names(path: str, names: Sequence[str]) -> None:
+    """Raises `InputError` if half of these are values, since the others may be some words for a missing one.
+
+    Beside words, consecutive numbers are names, such as those that pandas gives the columns of a matrix.
+    """
+    values = list(filter(_VALUE.match, names))
+    first = int(values[0]) if len(values) > 1 and values[0].isdecimal() else 0
+    are_labels = values == [str(first + at) for at in range(len(values))]
+    if all(_VALUE.match(name) or _GAP.fullmatch(name) for name in names) or (
+        2 * len(values) >= len(names) and not are_labels
+    ):
+        raise InputError(
+            f"{path} may have no names in its first line, which holds {(values or names)[0]!r}; "
+            "begin it with a name for each column, or list the features in --vector-column"
+        )
 
 
 def _find_header(head: list[str]) -> tuple[int, str]:

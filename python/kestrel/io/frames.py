@@ -22,10 +22,16 @@ def as_table(
     rows = of_rows(source, is_used)
     if hasattr(source, "iloc"):
         return _of_pandas(source, rows, lone_name, is_used)
-    if rows is not None or not (
-        hasattr(source, "__arrow_c_stream__") or hasattr(source, "__arrow_c_array__")
-    ):
+    if rows is not None or _is_array(source):
         return rows
+    if not (hasattr(source, "__arrow_c_stream__") or hasattr(source, "__arrow_c_array__")):
+        if hasattr(source, "__dataframe__") or hasattr(
+            source, "columns"
+        ):  # NumPy would take its ids for a feature.
+            raise InputError(
+                f"a {type(source).__name__} offers no Arrow stream; convert it to pandas or PyArrow"
+            )
+        return None
     import pyarrow as pa
 
     for name, dtype in typed_columns(source) or [(lone_name, getattr(source, "dtype", None))]:
@@ -33,7 +39,9 @@ def as_table(
             _refuse_objects(name, dtype)
     try:
         return pa.table(source)
-    except pa.ArrowInvalid:
+    except pa.ArrowInvalid as error:
+        if typed_columns(source):
+            raise InputError(f"Arrow cannot read the table ({error}); cast or drop that column") from None
         # A stream of anything but records is one column, such as a Polars series of arrays.
         chunks = source if hasattr(source, "__arrow_c_stream__") else [pa.array(source)]
         return pa.table({lone_name: pa.chunked_array(chunks)})
@@ -58,10 +66,8 @@ def of_rows(source: Any, is_used: Callable[[str], bool] = lambda name: True) -> 
         for name in filter(is_used, source.dtype.names):
             refuse_masked(source[name], repr(name))
     else:
-        is_sequence = (
-            hasattr(source, "__len__") and not hasattr(source, "shape") and not isinstance(source, Mapping)
-        )
-        is_sequence &= not (hasattr(source, "__arrow_c_stream__") or hasattr(source, "__array__"))
+        is_sequence = _is_collection(source) and not isinstance(source, Mapping)
+        is_sequence &= not any(hasattr(source, name) for name in ("shape", "__arrow_c_stream__", "__array__"))
         holds_objects = isinstance(dtype, np.dtype) and dtype.kind == "O" and source.ndim == 1
         # Records of NumPy have their names in each value, and other rows in their type.
         if not (is_sequence or holds_objects) or not any(
@@ -100,7 +106,7 @@ def refuse_masked(values: Any, what: str) -> None:
     """NumPy's masked arrays hold some number in the place of each missing one, and any conversion bares it."""
     if isinstance(values, np.ma.MaskedArray):
         rows = np.argwhere(values.mask)[:1, 0].tolist() if np.ma.is_masked(values) else []
-    elif hasattr(values, "__len__") and (
+    elif _is_collection(values) and (
         not hasattr(values, "shape") or (str(getattr(values, "dtype", "")) == "object" and values.ndim == 1)
     ):
         rows = [at for at, row in enumerate(values) if isinstance(row, np.ma.MaskedArray) and row.mask.any()]
@@ -108,6 +114,18 @@ def refuse_masked(values: Any, what: str) -> None:
         return
     if rows:
         raise InputError(f"row {rows[0]} has a masked {what}; drop the row or fill it in")
+
+
+def _is_collection(source: Any) -> bool:
+    return hasattr(source, "__len__") and (hasattr(source, "__iter__") or hasattr(source, "__getitem__"))
+
+
+def _is_array(source: Any) -> bool:
+    """Whether its axes say what its rows are. The Arrow stream of an array, such as xarray's, has a row for each cell."""
+    if not hasattr(source, "__array__") or hasattr(type(source), "columns") or hasattr(source, "iloc"):
+        return False
+    has_axes = hasattr(source, "dims") or len(getattr(source, "shape", ())) > 1
+    return has_axes or isinstance(getattr(source, "dtype", None), np.dtype)
 
 
 def _names(row: Any) -> list[str]:
@@ -141,6 +159,7 @@ def _column(name: Any, values: Any) -> "pa.Array | pa.ChunkedArray":
 
     if hasattr(values, "get_level_values"):  # An index of pandas marks its gaps as a series does.
         values = values.to_series()
+    values = np.asanyarray(values) if _is_array(values) else values
     dtype, is_pandas = getattr(values, "dtype", None), hasattr(values, "iloc")
     _refuse_objects(name, dtype)
     if hasattr(values, "__arrow_c_stream__") and not is_pandas:

@@ -107,14 +107,17 @@ def _of_table(table, ids, keep, leave_out, reading: Reading, vector_column, is_s
         metric=reading.metric,
     )
     was_numbered = own is not None and ((is_series and not is_numbered) or own_id != reading.id_column)
+    features = () if isinstance(chosen, str) else tuple(chosen)
+    unchosen = ((name, as_lists(table[name]).to_numpy()) for name in features if vector_column == "vector")
     return Source(
         source,
         _kept(source, table, keep, reading.id_column, has_key),
         is_numbered,
         lambda: was_numbered,
-        () if isinstance(chosen, str) else tuple(chosen),
+        features,
         lambda names: _of_table(table, ids, keep, (), reading, names, is_series),
         matrix=lambda: matrix,
+        counters=columns.counters(unchosen),
     )
 
 
@@ -240,11 +243,14 @@ def _roles(table, id_column: str, vector_column, others) -> tuple[str | None, st
 
 
 def _column(table, name: str, role: str):
+    from kestrel.io.kept_types import decoded, refuse_unit
+
     if not (places := table.schema.get_all_field_indices(name)):
         raise InputError(f"the input has no column {name!r}, only {table.column_names}; set {role}_column")
     if len(places) > 1:
         raise InputError(f"the input has several columns called {name!r}; rename them")
-    return table[name]
+    refuse_unit(table.field(name), "the input")
+    return as_lists(table[name]) if role == "vector" else decoded(table[name])
 
 
 def _ids(table, own_id: str | None, id_column: str):
@@ -267,7 +273,7 @@ def _ids(table, own_id: str | None, id_column: str):
 
 def _matrix(table, chosen: str | list[str], may_round: bool) -> np.ndarray:
     if isinstance(chosen, str):
-        return _float_matrix(_matrix_of_lists(as_lists(_column(table, chosen, "vector")), chosen), may_round)
+        return _float_matrix(_matrix_of_lists(_column(table, chosen, "vector"), chosen), may_round)
     return _matrix_of_features([(name, _column(table, name, "vector")) for name in chosen], may_round)
 
 

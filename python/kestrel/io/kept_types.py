@@ -1,8 +1,9 @@
-"""The one type in which a column is kept, however its writer encoded it."""
+"""The one type in which a column is read or kept, however its writer encoded it."""
 
 from collections.abc import Callable
 
 import pyarrow as pa
+import pyarrow.compute as pc
 
 from kestrel.errors import InputError
 
@@ -17,16 +18,29 @@ def kept_type(field: pa.Field, owner: str) -> pa.DataType:
 
 
 def cast_to(column: pa.Array, kind: pa.DataType) -> pa.Array:
-    """A column in its `kept_type`. Arrow cannot decode a dictionary of views, such as Polars' categories, in one step."""
-    column = column.cast(_without_views(column.type))
-    return (column.dictionary_decode() if pa.types.is_dictionary(column.type) else column).cast(kind)
+    """A column in its `kept_type`."""
+    return decoded(column).cast(kind)
+
+
+def decoded(column: pa.Array | pa.ChunkedArray) -> pa.Array | pa.ChunkedArray:
+    """A column without its dictionary or its runs. Arrow cannot decode views, such as Polars' categories, in one step."""
+    if not _is_encoded(kind := column.type):
+        return column
+    if isinstance(column, pa.ChunkedArray):
+        return pa.chunked_array(map(decoded, column.chunks), _without_views(kind).value_type)
+    is_runs = pa.types.is_run_end_encoded(kind)
+    return pc.run_end_decode(column) if is_runs else column.cast(_without_views(kind)).dictionary_decode()
 
 
 def plain_type(kind: pa.DataType) -> pa.DataType:
     """Writers differ in how they encode text, and that is no difference of type."""
-    kind = kind.value_type if pa.types.is_dictionary(kind) else kind
+    kind = kind.value_type if _is_encoded(kind) else kind
     text, raw = (pa.large_string(), pa.string_view()), (pa.large_binary(), pa.binary_view())
     return pa.string() if kind in text else pa.binary() if kind in raw else _without_views(kind)
+
+
+def _is_encoded(kind: pa.DataType) -> bool:
+    return bool(pa.types.is_dictionary(kind) or pa.types.is_run_end_encoded(kind))
 
 
 def _without_views(kind: pa.DataType) -> pa.DataType:
@@ -60,12 +74,18 @@ def refuse_foreign_type(field: pa.Field, owner: str) -> None:
         refuse_foreign_type(field.type.field(at).with_name(field.name), owner)
 
 
-def refuse_period(field: pa.Field, owner: str) -> None:
-    """Raises `InputError` for ids or a feature of that type, as the engine's reader of Parquet does."""
-    if _extension_of(field) == "pandas.period":
+def refuse_unit(field: pa.Field, owner: str) -> None:
+    """Raises `InputError` for ids or vectors that count a unit which only their type names. So does the engine's reader."""
+    kind = getattr(field.type, "storage_type", field.type)
+    if hasattr(kind, "value_type"):
+        return refuse_unit(
+            getattr(kind, "value_field", pa.field("", kind.value_type)).with_name(field.name), owner
+        )
+    is_number = pa.types.is_integer(kind) or pa.types.is_floating(kind)
+    if pa.types.is_temporal(kind) or (is_number and _extension_of(field) not in ("", "arrow.bool8")):
         raise InputError(
-            f"{owner}: column {field.name!r} is a Period of pandas, which is stored as a count from 1970; "
-            "convert it to text or a number"
+            f"{owner}: column {field.name!r} is a time, a duration, a Period of pandas or another library's type; "
+            "convert it to a plain number, in one unit everywhere"
         )
 
 

@@ -102,7 +102,7 @@ def _judge(batch: pa.RecordBatch, metric: str) -> tuple[np.ndarray, np.ndarray]:
         np.zeros(len(batch), bool),
         np.zeros(len(batch), bool),
     )
-    for column in (getattr(each, "storage", each) for each in map(as_lists, columns)):
+    for column in map(as_lists, columns):
         is_list = pa.types.is_nested(column.type)
         lengths = pc.list_value_length(column).fill_null(0).to_numpy() if is_list else np.ones_like(dims)
         values = (
@@ -188,8 +188,7 @@ def as_ingested(
             if not (bad := sum(int(np.count_nonzero(file.faults)) for file in files)):
                 good += feed
                 continue
-            os.mkdir(folder := ConvertedFile(f"{scratch}/{number}"))
-            folder.features, folder.require_unchanged = getattr(feed[0], "features", ()), lambda: None
+            os.mkdir(folder := ConvertedFile(f"{scratch}/{number}").in_place_of(feed[0]))
             for at, file in enumerate(file for file in files if not file.faults.all()):
                 file.split(f"{folder}/{at:09}.parquet")
             good.append(folder)
@@ -247,7 +246,7 @@ def sifted(
 
         require_unchanged()
         for file, good in spoilt.items():
-            good.features, good.require_unchanged = getattr(file.path, "features", ()), require_unchanged
+            good.in_place_of(file.path, require_unchanged)
         header = max((file.names for file in files), key=len)
         for own in "_fault", "_row", "_file":
             while own in header:

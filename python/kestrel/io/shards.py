@@ -58,7 +58,7 @@ class _MatrixRows:
             read_header = npy.read_array_header_1_0 if is_first_version else npy.read_array_header_2_0
             (self.rows, self._dim), self._is_fortran, number = read_header(reader)
         else:
-            (self.rows, self._dim), number = struct.unpack("<II", reader.read(8)), RAW_TYPES[suffix]
+            (self.rows, self._dim), number = listing.read_bin_shape(reader), RAW_TYPES[suffix]
         self._row, self._offset = np.dtype([("vector", number, (self._dim,))]), reader.tell()
 
     def matrix(self, start: int, stop: int) -> np.ndarray:
@@ -278,7 +278,7 @@ class PinnedInput:
 
 def _as_points(batch: pa.RecordBatch, is_numbered: bool) -> pa.RecordBatch:
     """Names the columns as `inputs` expects: any ids, and then the vectors or a column for each feature."""
-    columns = [getattr(column, "storage", column) for column in map(as_lists, batch.columns)]
+    columns = list(map(as_lists, batch.columns))
     ids = [] if is_numbered else ["id"]
     features = [f"feature {at + 1}" for at in range(len(columns) - len(ids))]
     has_lists = len(features) == 1 and pa.types.is_nested(columns[-1].type)

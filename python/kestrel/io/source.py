@@ -60,9 +60,15 @@ class Source(NamedTuple):
     unused_option: str = ""
     #: Whether it is a matrix that was given neither ids nor a first id, so that its ids are 0, 1, 2 and so on.
     has_default_ids: bool = False
+    #: Its features that only count its rows, unless the user chose them. See `columns.counters`.
+    counters: tuple[str, ...] = ()
 
     def matched_to(self, features: Sequence[str], knower: str, owner: str) -> "Source":
-        """The same input, with its features in the order that `knower` has. See `columns.in_order_of`."""
+        """The same input, with its features in the order that `knower` has. See `columns.in_order_of`.
+
+        Only a `knower` that has such a feature shows that a counter is one.
+        """
+        columns.refuse_counters(() if features else self.counters)
         ordered = columns.in_order_of(features, self.features, knower, owner)
         return self if ordered == self.features else self.with_features(ordered)
 
@@ -96,14 +102,17 @@ def open_files(
 ) -> Source:
     """Opens local files and folders. It loads Arrow only if there are columns to keep, or no integer ids."""
 
+    copies = [path for path in paths if isinstance(path, conversion.ConvertedFile)]
+
     def check_more() -> None:
         listing.refuse_added(files, listing.local_files(paths))
         contents.require_unchanged()
-        for check in {path.require_unchanged for path in paths if isinstance(path, conversion.ConvertedFile)}:
+        for check in {copy.require_unchanged for copy in copies}:
             check()
 
-    for fault in filter(None, (getattr(path, "fault", "") for path in paths)):
-        raise InputError(fault)
+    for copy in copies:
+        if fault := copy.fault or (not reading.round_float64 and copy.rounding):
+            raise InputError(fault)
     files = listing.local_files(paths)
     # The engine words what is wrong with a file that cannot be read.
     contents = Contents(filter(None, (store.head(file) for file in files if os.access(file, os.R_OK))))
@@ -158,6 +167,7 @@ def open_files(
         None,
         unused,
         not (table or first_id),
+        tuple(dict.fromkeys(name for copy in copies for name in copy.counters)),
     )
 
 

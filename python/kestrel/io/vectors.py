@@ -31,12 +31,14 @@ def dense(points: Any) -> NDArray[Any]:
 
 
 def as_lists(column: "pa.Array | pa.ChunkedArray") -> "pa.Array | pa.ChunkedArray":
-    """A column of Arrow's tensors or Spark ML's dense vectors as one of lists. Any other column is returned as it is."""
+    """A column of any library's tensors, or of Spark ML's dense vectors, as one of lists. Any other is only decoded."""
     import pyarrow as pa
     import pyarrow.compute as pc
 
-    if isinstance(column.type, pa.FixedShapeTensorType):
-        if (axes := column.type.permutation or []) != sorted(axes):
+    from kestrel.io.kept_types import decoded
+
+    if isinstance((column := decoded(column)).type, pa.BaseExtensionType):
+        if (axes := getattr(column.type, "permutation", None) or []) != sorted(axes):
             raise InputError(
                 "the input has tensors with permuted axes; make them from np.ascontiguousarray of the array"
             )

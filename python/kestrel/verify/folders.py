@@ -22,8 +22,16 @@ from kestrel.errors import InputError, NotFoundError, WrongResultError
 from kestrel.io import drift, file_order, kept_files, keys
 from kestrel.io.columns import find, in_order_of, of_ids, of_kept, typed_as
 from kestrel.io.kept import KEY_NAME, RESERVED_NAMES, is_key
+from kestrel.io.kept_types import refuse_unit
 from kestrel.io.lake import conversion, store
-from kestrel.io.lake.listing import MATRIX_SUFFIXES, RAW_TYPES, SUFFIXES, local_files, partition_values
+from kestrel.io.lake.listing import (
+    MATRIX_SUFFIXES,
+    RAW_TYPES,
+    SUFFIXES,
+    local_files,
+    partition_values,
+    read_bin_shape,
+)
 from kestrel.io.lake.pinning import ParquetRows, PinnedFile
 from kestrel.io.source import Reading, open_files
 from kestrel.io.vectors import as_lists
@@ -560,7 +568,9 @@ def _mapped(path: Path) -> np.ndarray:
     if path.suffix.lower().endswith("vecs"):
         (dim,) = np.fromfile(path, "<u4", 1).tolist()
         return np.memmap(path, [("dim", "<u4"), ("vector", dtype, (dim,))], "r")["vector"]
-    return np.memmap(path, dtype, "r", 8, tuple(np.fromfile(path, "<u4", 2).tolist()))
+    with open(path, "rb") as file:
+        shape = read_bin_shape(file)
+        return np.memmap(path, dtype, "r", file.tell(), shape)
 
 
 def _matrix_pieces(path: Path, first_id: int) -> Iterator[Piece]:
@@ -587,6 +597,8 @@ def _parquet_pieces(
             columns = [ids, *(find(name, schema.names, "it", columns) for name in columns[1:])]
             key = ids if ids in schema.names and is_key(schema.field(ids).type) else None
             is_numbered = bool(key) or ids is None
+            for field in (field for field in schema if field.name in columns):
+                refuse_unit(field, str(path))
         columns = columns[is_numbered:]
         if absent := [name for name in columns if name not in file.schema_arrow.names]:
             raise ValueError(f"it has no column {absent[0]!r}")
@@ -594,8 +606,6 @@ def _parquet_pieces(
         id_type = file.schema_arrow.field(columns[0]).type
         if pa.types.is_dictionary(id_type):
             id_type = id_type.value_type
-        if pa.types.is_duration(id_type):  # Parquet has no such type, and holds plain integers.
-            id_type = pa.int64()
         sizes = [file.metadata.row_group(group).num_rows for group in range(file.num_row_groups)]
     groups, rows = [], 0
     for group, size in enumerate(sizes):

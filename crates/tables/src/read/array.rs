@@ -47,6 +47,7 @@ const LENGTH_BYTES: usize = 4;
 
 /// The formats that only an extension tells apart. A `vecs` file has its dimension before each row, and
 /// a `bin` file begins with its numbers of rows and of dimensions, all as little-endian uint32.
+/// cuVS may write those two as uint64, which a second word of zero shows.
 const RAW_FORMATS: [(&str, Element); 6] = [
     ("fvecs", Element::F32),
     ("bvecs", Element::U8),
@@ -147,7 +148,11 @@ impl Array {
             check_rows(rows, size, row_bytes)?;
             (rows, dim, Storage::Prefixed(source.clone()))
         } else {
-            let (rows, dim, offset) = (next()?, checked_dim(next()?)?, 2 * LENGTH_BYTES as u64);
+            let (rows, dim, words) = match (next()?, next()?) {
+                (rows, 0) if size >= 4 * LENGTH_BYTES as u64 => (rows, next()? | next()? << 32, 4),
+                (rows, dim) => (rows, dim, 2),
+            };
+            let (dim, offset) = (checked_dim(dim)?, words * LENGTH_BYTES as u64);
             check_rows(rows, size - offset, dim * element.bytes())?;
             (
                 rows,

@@ -1,5 +1,6 @@
 //! A Parquet file's footer, and the signs in it that the file would be misread.
 
+use arrow_ipc::Type;
 use base64::prelude::{BASE64_STANDARD, Engine};
 use parquet::file::metadata::{ColumnChunkMetaData, ParquetMetaData, ParquetMetaDataReader};
 use parquet::file::reader::ChunkReader;
@@ -49,10 +50,17 @@ pub(super) fn has_unit_vectors(metadata: &ParquetMetaData) -> bool {
     entries.any(|entry| entry.key == "kestrel.unit-vectors")
 }
 
-/// The columns that hold pandas' months, days and so on. To Parquet they are plain integers.
-pub(super) fn periods(metadata: &ParquetMetaData) -> Vec<String> {
-    columns_where(metadata, |field| {
-        field.custom_metadata().into_iter().flatten().any(|entry| entry.value() == Some("pandas.period"))
+/// The columns that Parquet may hold as plain numbers, though they count some unit that only Arrow's schema names:
+/// durations, times, and other libraries' types, such as pandas' months. `kestrel.io.kept_types` has the same rule.
+pub(super) fn columns_with_units(metadata: &ParquetMetaData) -> Vec<String> {
+    columns_where(metadata, |field| match field.type_type() {
+        Type::Duration | Type::Timestamp | Type::Date | Type::Time | Type::Interval => true,
+        Type::Int | Type::FloatingPoint => {
+            field.custom_metadata().into_iter().flatten().any(|entry| {
+                entry.key() == Some("ARROW:extension:name") && entry.value() != Some("arrow.bool8")
+            })
+        }
+        _ => false,
     })
 }
 

@@ -80,6 +80,9 @@ impl Source {
             (_, "txt" | "json" | "jsonl") => return Err(Problem::Format("a text file")),
             (_, "ivecs" | "ibin") => return Err(Problem::Format("a file of neighbours' numbers")),
             (_, "safetensors") => return Err(Problem::Format("a safetensors file")),
+            (_, other) if other.ends_with("bin") || other.ends_with("vecs") => {
+                return Err(Problem::UnknownMatrix);
+            }
             _ => Self::Table(Table::open(Origin::File(file.clone()), options)?),
         })
     }

@@ -137,10 +137,10 @@ impl Table {
         let names = if has_lists { vec![&names[..]] } else { names.split(',').collect() };
         let (vectors, elements): (Vec<_>, _) = names.into_iter().map(leaf).collect::<Result<_, _>>()?;
 
-        let periods = footer::periods(&metadata);
+        let with_units = footer::columns_with_units(&metadata);
         let mut used = ids.iter().chain(&vectors).map(|&leaf| schema.get_column_root(leaf).name());
-        if let Some(name) = used.find(|name| periods.iter().any(|period| period == name)) {
-            return Err(Problem::Period(name.into()));
+        if let Some(name) = used.find(|name| with_units.iter().any(|column| column == name)) {
+            return Err(Problem::Unit(name.into()));
         }
 
         let (mut groups, mut rows) = (Vec::new(), 0);

@@ -7,7 +7,7 @@ import os
 import re
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from pathlib import Path
-from typing import TYPE_CHECKING, NamedTuple
+from typing import TYPE_CHECKING, NamedTuple, Self
 
 from kestrel.errors import InputError, KestrelError
 from kestrel.io import columns
@@ -31,10 +31,21 @@ class ConvertedFile(str):
 
     #: The columns that were taken for its features, if the user named none.
     features: tuple[str, ...] = ()
+    #: Those of them that only count its rows.
+    counters: tuple[str, ...] = ()
+    #: Words the first value that the copy holds rounded, and that only `--round-float64` may round.
+    rounding = ""
     #: Words its first missing feature, by its line. The copy has a null there, so that `--reject-to` can list the row.
     fault = ""
     #: Raises `InputError` if what it was made from has changed.
     require_unchanged: Callable[[], None]
+
+    def in_place_of(self, path: object, require_unchanged: Callable[[], None] = lambda: None) -> Self:
+        """Takes over what was found in `path`, whose sound rows it holds."""
+        if isinstance(path, ConvertedFile):
+            self.features, self.counters, self.rounding = path.features, path.counters, path.rounding
+        self.require_unchanged = require_unchanged
+        return self
 
 
 class _Roles(NamedTuple):
@@ -49,7 +60,7 @@ class _Roles(NamedTuple):
 class _ArrowFile:
     """A file in either of Arrow's IPC formats."""
 
-    fault = ""
+    fault = rounding = ""
 
     def __init__(self, path: str, source: store.Reader) -> None:
         import pyarrow as pa
@@ -63,12 +74,12 @@ class _ArrowFile:
         self.schema = self._reader.schema
 
     def batches(self, vectors: Sequence[str], others: "pa.Schema") -> "Iterator[list[pa.Array]]":
-        from kestrel.io.kept_types import cast_to
+        from kestrel.io.kept_types import cast_to, decoded
 
         with blaming_the_file(self._path, "an Arrow file"):
             for batch in self._whole_batches():
                 batch.select([*vectors, *others.names]).validate(full=True)
-                yield [batch[name] for name in vectors] + [
+                yield [decoded(batch[name]) for name in vectors] + [
                     cast_to(batch[each.name], each.type) for each in others
                 ]
 
@@ -158,7 +169,9 @@ def to_parquet(
     `last` is the input's last file, of any format.
     """
     import pyarrow as pa
+    import pyarrow.parquet as pq
 
+    from kestrel.io import csv_text
     from kestrel.io.csv_files import CsvFile, lossless_type
     from kestrel.io.kept_types import kept_type
 
@@ -170,6 +183,8 @@ def to_parquet(
         if names[1] == "vector" and list(map(columns.fold, roles.vectors)) != ["vector"]:
             copy.features = tuple(roles.vectors)
         if isinstance(file, CsvFile):
+            if copy.features and not roles.others:  # No name has been recognised.
+                csv_text.refuse_row_as_names(path, copy.features)
             file.choose(roles.vectors, roles.ids, is_last=path == last)
             for name, own in roles.others.items():
                 if isinstance(name, columns.AsInteger):
@@ -186,8 +201,14 @@ def to_parquet(
             own: types[name] if isinstance(file, CsvFile) else kept_type(file.schema.field(own), path)
             for name, own in roles.others.items()
         }
-        _write(file, roles.vectors, pa.schema(others), Path(copy))
-        copy.fault = file.fault
+        try:
+            _write(file, roles.vectors, pa.schema(others), Path(copy))
+        except pa.ArrowNotImplementedError as error:
+            raise InputError(f"{path} has a column that Parquet cannot hold ({error}); cast it") from None
+        copy.fault, copy.rounding = file.fault, file.rounding
+        with pq.ParquetFile(copy) as rows:
+            names_held = copy.features if rows.metadata.num_rows else ()
+            copy.counters = columns.counters((name, rows.read([name])[0].to_numpy()) for name in names_held)
     return {path: copy for path, _, copy, _ in opened}
 
 
@@ -214,7 +235,9 @@ def _write(file: "CsvFile | _ArrowFile", vectors: list[str], others: "pa.Schema"
     batches = (pa.record_batch(arrays, names) for arrays in file.batches(vectors, others))
     first = next(batches, pa.record_batch({"vector": []}))
     target.parent.mkdir(parents=True, exist_ok=True)
-    with pq.ParquetWriter(target, first.schema, compression="none", use_dictionary=False) as writer:
+    # pandas may have left the ids in the metadata, which is then judged as that of any Parquet file.
+    schema = first.schema.with_metadata({"pandas": (file.schema.metadata or {}).get(b"pandas", "{}")})
+    with pq.ParquetWriter(target, schema, compression="none", use_dictionary=False) as writer:
         for batch in filter(len, itertools.chain([first], batches)):
             writer.write_batch(batch)
 
@@ -230,7 +253,7 @@ def vector_column_of(paths: Sequence[str | os.PathLike[str]], asked: str) -> str
 def _choose(
     path: str, schema: "pa.Schema", names: Sequence[str], keep: Sequence[str], leave_out: Sequence[str]
 ) -> _Roles:
-    from kestrel.io.kept_types import refuse_period
+    from kestrel.io.kept_types import refuse_unit
 
     ids = columns.of_ids(names[0], schema.names, path, columns.named(names[1]))
     spelt = {name: columns.find(name, schema.names, path) for name in [*keep, *leave_out]}
@@ -246,7 +269,8 @@ def _choose(
             raise InputError(f"{path} has no column {name!r}, only {schema.names}; set {option}")
         if len(schema.get_all_field_indices(name)) > 1:
             raise InputError(f"{path} has several columns called {name!r}; rename them")
-        refuse_period(schema.field(name), path)
+        if name == ids or name in vectors:
+            refuse_unit(schema.field(name), path)
     if commas := [name for name in vectors if "," in name]:
         raise InputError(f"{path} has a comma in the name of its feature {commas[0]!r}; rename it")
     return _Roles(vectors, ids, others)

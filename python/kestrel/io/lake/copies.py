@@ -84,9 +84,7 @@ def _as_folder(files: Sequence[str | os.PathLike], path: str) -> conversion.Conv
         link = Path(path, f"{number:09}", *(each for each in folders if "=" in each), f"part-{name}")
         link.parent.mkdir(parents=True)
         link.symlink_to(Path(file).absolute())
-    folder = conversion.ConvertedFile(path)
-    folder.features, folder.require_unchanged = getattr(files[0], "features", ()), lambda: None
-    return folder
+    return conversion.ConvertedFile(path).in_place_of(files[0])
 
 
 def naming_originals(text: str) -> str:

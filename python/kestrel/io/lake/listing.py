@@ -8,9 +8,10 @@ import fnmatch
 import os
 import re
 import stat
+import struct
 from collections.abc import Iterable, Sequence
 from pathlib import Path
-from typing import NamedTuple, Self
+from typing import BinaryIO, NamedTuple, Self
 from urllib.parse import unquote
 
 from kestrel.core.parallel import in_parallel
@@ -38,6 +39,12 @@ _WILDCARD = re.compile(r"[*?\[]")
 #: What may be left of a pattern after the segments of a path so far. Without any, nothing below is selected.
 _Glob = frozenset[tuple[str, ...]]
 _EVERYTHING: _Glob = frozenset({()})
+
+
+def read_bin_shape(file: BinaryIO | store.Reader) -> tuple[int, int]:
+    """The two counts that begin an `.fbin` or its kin. They are uint32, or from cuVS, uint64."""
+    rows, dim = struct.unpack("<II", file.read(8))
+    return rows, dim or struct.unpack("<Q", file.read(8))[0]
 
 
 class Location(NamedTuple):

@@ -19,7 +19,7 @@ import xxhash
 from kestrel.core.parallel import in_parallel
 from kestrel.errors import InputError, NotFoundError
 from kestrel.io.columns import NO_IDS, find, of_ids
-from kestrel.io.kept_types import refuse_foreign_type, refuse_period
+from kestrel.io.kept_types import refuse_foreign_type, refuse_unit
 from kestrel.io.lake import listing, logs, store, tables
 from kestrel.io.lake.contents import Contents
 from kestrel.io.lake.conversion import blaming_the_file, refuse_joined
@@ -177,7 +177,7 @@ class ParquetRows:
                 f"{self._url} has no column {absent[0]!r}, only {list(self.types)}; set --{role}-column"
             )
         for name in names:
-            refuse_period(self._stored[name], self._url)
+            refuse_unit(self._stored[name], self._url)
 
     def has_ids(self, name: str, asked: Sequence[str] = ()) -> bool:
         """False if its rows are to be numbered. See `columns.of_ids`."""
@@ -276,7 +276,8 @@ class ParquetRows:
         ids = indexes.get(find(name, indexes, self._url))
         if ids is not None and ids != range(first_id, first_id + self.rows):
             raise InputError(
-                f"{self._url} has its ids as a pandas index that was not stored; write it with index=True"
+                f"{self._url} has its ids as a pandas index that was not stored; "
+                "write it with index=True, or after reset_index()"
             )
         return ids is not None
 
