@@ -113,8 +113,6 @@ class KeptColumns:
                     for batch in live.batches(sources, 0, live.rows, min(PIECE_ROWS, _READ_ROWS)):
                         stop = first_id + len(batch)
                         ids = np.arange(first_id, stop, dtype="u8") if is_numbered else batch.columns[-1]
-                        if not is_numbered and pa.types.is_duration(ids.type):
-                            ids = ids.cast(pa.int64())  # Parquet holds them so, and so the engine reads them.
                         yield _piece(ids, batch.columns[: len(names)], schema)
                         first_id = stop
                 except Exception:
