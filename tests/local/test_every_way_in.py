@@ -153,7 +153,7 @@ def test_ids_that_pandas_left_in_the_metadata_are_not_replaced(name, way):
             pa.table(pd.DataFrame(COLUMNS, index=pd.RangeIndex(start, start + ROWS, name=name))), way
         )
 
-    with pytest.raises(InputError, match="pandas index"):
+    with pytest.raises(InputError, match="pandas index that was not stored"):
         kestrel.knn(source(1000), vector_column="x,y")
     assert_lists(kestrel.knn(source(1000), 3, vector_column="x,y", id_column=None))
     assert_lists(kestrel.knn(source(0), 3, vector_column="x,y"))

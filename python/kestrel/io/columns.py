@@ -159,6 +159,39 @@ def of_vectors(
     return names
 
 
+def require(schema: "pa.Schema", name: str, role: str, owner: str) -> None:
+    """Raises `InputError` unless a table has this column once, in a type that can hold ids or vectors, as `role` says."""
+    from kestrel.io.kept_types import refuse_unit
+
+    if not (places := schema.get_all_field_indices(name)):
+        remedy = f"set --{role}-column (in Python, {role}_column)"
+        raise InputError(f"{owner} has no column {name!r}, only {schema.names}; {remedy}")
+    if len(places) > 1:
+        raise InputError(f"{owner} has several columns called {name!r}; rename them")
+    refuse_unit(schema.field(name), owner)
+
+
+def has_index_of_ids(schema: "pa.Schema", id_column: str, numbers: range, owner: str) -> bool:
+    """For a table without that column: whether pandas left the ids in its metadata, as it does evenly spaced ones.
+
+    They stay there when rows are sorted or filtered, so this raises `InputError` unless they are the rows' `numbers`.
+    """
+    indexes = (
+        index for index in (schema.pandas_metadata or {}).get("index_columns", []) if isinstance(index, dict)
+    )
+    ranges = {
+        str(index["name"]): range(index["start"], index["stop"], index["step"])
+        for index in indexes
+        if index.get("name")
+    }
+    if (ids := ranges.get(of_ids(id_column, ranges, owner) or "")) not in (None, numbers):
+        raise InputError(
+            f"{owner} has its ids as a pandas index that was not stored; "
+            "call reset_index() first, write it with index=True, or convert it with preserve_index=True"
+        )
+    return ids is not None
+
+
 def _is_nested(kind: "pa.DataType") -> bool:
     return hasattr(kind, "value_type") or kind.num_fields > 0
 

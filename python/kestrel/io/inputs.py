@@ -96,9 +96,13 @@ def _of_table(table, ids, keep, leave_out, reading: Reading, vector_column, is_s
     from kestrel.io.kept import is_key
 
     own_id, chosen = _roles(table, reading.id_column, vector_column, [*keep, *leave_out])
-    own = _ids(table, own_id, reading.id_column) if ids is None else None
+    lacks_ids = ids is None and own_id not in table.column_names
+    has_index = lacks_ids and columns.has_index_of_ids(
+        table.schema, reading.id_column, range(len(table)), "the input"
+    )
+    own = _ids(table, own_id) if ids is None else None
     has_key = own is not None and is_key(own.type)
-    is_numbered = has_key or (ids is None and own is None and not _lost_index(table, reading.id_column))
+    is_numbered = has_key or (lacks_ids and not has_index)
     matrix = _matrix(table, chosen, reading.round_float64)
     source = from_memory(
         matrix,
@@ -154,7 +158,7 @@ def to_arrays(points, ids=None, may_round=False) -> tuple[np.ndarray, tuple | No
     """A matrix of floats or bytes, and any ids as uint64 together with the name of the type that they came in."""
     if (table := frames.as_table(points, "vector")) is not None:
         own_id, chosen = _roles(table, "id", "vector", ())
-        points, ids = _matrix(table, chosen, may_round), _ids(table, own_id, "id") if ids is None else ids
+        points, ids = _matrix(table, chosen, may_round), _ids(table, own_id) if ids is None else ids
     matrix = _float_matrix(points, may_round)
     return matrix, None if ids is None else _typed_ids(ids, len(matrix))
 
@@ -227,14 +231,6 @@ def _typed_ids(ids, rows: int) -> tuple[np.ndarray, str]:
     return np.require(ids, np.uint64, ["C", "ALIGNED"]), ids.dtype.name
 
 
-def _lost_index(table, name: str) -> range | None:
-    """For a table without that column: the pandas index of its name, if the metadata has one."""
-    from kestrel.io.lake.pinning import range_indexes
-
-    indexes = range_indexes(table.schema)
-    return indexes.get(columns.of_ids(name, indexes, "the input"))
-
-
 def _roles(table, id_column: str, vector_column, others) -> tuple[str | None, str | list[str]]:
     """A table's column of ids, and that of its vectors or those of its features. `others` are no features."""
     own_id = columns.of_ids(id_column, table.column_names, "the input", columns.named(vector_column))
@@ -243,25 +239,16 @@ def _roles(table, id_column: str, vector_column, others) -> tuple[str | None, st
 
 
 def _column(table, name: str, role: str):
-    from kestrel.io.kept_types import decoded, refuse_unit
+    from kestrel.io.kept_types import decoded
 
-    if not (places := table.schema.get_all_field_indices(name)):
-        raise InputError(f"the input has no column {name!r}, only {table.column_names}; set {role}_column")
-    if len(places) > 1:
-        raise InputError(f"the input has several columns called {name!r}; rename them")
-    refuse_unit(table.field(name), "the input")
+    columns.require(table.schema, name, role, "the input")
     return as_lists(table[name]) if role == "vector" else decoded(table[name])
 
 
-def _ids(table, own_id: str | None, id_column: str):
+def _ids(table, own_id: str | None):
     """The column of ids or keys, if there is one."""
     import pyarrow as pa
 
-    # A range stays in a table's metadata even when its rows are sorted or filtered, so it cannot be trusted there.
-    if own_id not in table.column_names and _lost_index(table, id_column) not in (None, range(len(table))):
-        raise InputError(
-            f"the table lacks its pandas index {id_column!r}; give the frame itself, or convert it with preserve_index=True"
-        )
     if own_id is None:
         return None
     if pa.types.is_floating((ids := _column(table, own_id, "id")).type) and not ids.null_count:

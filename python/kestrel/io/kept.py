@@ -148,14 +148,6 @@ class KeptColumns:
             raise InputError(f"{repeat}; {keys.REMEDY}")
         return cls(schema, next(iter(names)) if has_key else None, read)
 
-    def without_key(self) -> "KeptColumns | None":
-        """The other columns, if there are any."""
-        if len(self.schema) == 1:
-            return None
-        return KeptColumns(
-            self.schema.remove(0), None, lambda: (piece.remove_column(1) for piece in self._read())
-        )
-
     def pieces(self, size: int = PIECE_BYTES) -> Iterator[pa.Table]:
         """In the order of the input's rows. Small files are joined, so that no piece but the last is small."""
         return _regrouped(self._read(), PIECE_ROWS, size)

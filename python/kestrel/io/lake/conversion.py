@@ -253,8 +253,6 @@ def vector_column_of(paths: Sequence[str | os.PathLike[str]], asked: str) -> str
 def _choose(
     path: str, schema: "pa.Schema", names: Sequence[str], keep: Sequence[str], leave_out: Sequence[str]
 ) -> _Roles:
-    from kestrel.io.kept_types import refuse_unit
-
     ids = columns.of_ids(names[0], schema.names, path, columns.named(names[1]))
     spelt = {name: columns.find(name, schema.names, path) for name in [*keep, *leave_out]}
     chosen = columns.of_vectors(schema, ids, names[1], list(spelt.values()))
@@ -263,14 +261,10 @@ def _choose(
     others |= {} if ids is None else {names[0]: ids}
     if not vectors:
         raise InputError(f"{path} has no column for the vectors; add one, or a column for each feature")
-    for name in [*others.values(), *vectors]:
-        if name not in schema.names:
-            option = "--id-column" if name == ids else "--vector-column"
-            raise InputError(f"{path} has no column {name!r}, only {schema.names}; set {option}")
-        if len(schema.get_all_field_indices(name)) > 1:
-            raise InputError(f"{path} has several columns called {name!r}; rename them")
-        if name == ids or name in vectors:
-            refuse_unit(schema.field(name), path)
+    for name in vectors if ids is None else [ids, *vectors]:
+        columns.require(schema, name, "id" if name == ids else "vector", path)
+    if doubled := [name for name in others.values() if schema.names.count(name) > 1]:
+        raise InputError(f"{path} has several columns called {doubled[0]!r}; rename them")
     if commas := [name for name in vectors if "," in name]:
         raise InputError(f"{path} has a comma in the name of its feature {commas[0]!r}; rename it")
     return _Roles(vectors, ids, others)

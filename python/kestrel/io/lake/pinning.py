@@ -6,7 +6,6 @@ A path is a file, a folder, a glob or a table. Whatever is written after it has 
 from __future__ import annotations
 
 import itertools
-import json
 import os
 from collections.abc import Iterator, Sequence
 from typing import NamedTuple
@@ -18,7 +17,7 @@ import xxhash
 
 from kestrel.core.parallel import in_parallel
 from kestrel.errors import InputError, NotFoundError
-from kestrel.io.columns import NO_IDS, find, of_ids
+from kestrel.io.columns import NO_IDS, find, has_index_of_ids, of_ids
 from kestrel.io.kept_types import refuse_foreign_type, refuse_unit
 from kestrel.io.lake import listing, logs, store, tables
 from kestrel.io.lake.contents import Contents
@@ -260,10 +259,7 @@ class ParquetRows:
         return False
 
     def has_index_of_ids(self, name: str, first_id: int) -> bool:
-        """For a file without that column: whether pandas left the ids in its footer, as it does a range.
-
-        Its rows are numbered from `first_id`, so this raises `InputError` for any other range.
-        """
+        """See `columns.has_index_of_ids`. Its rows are numbered from `first_id`."""
         if name == NO_IDS:
             return False
         self.refuse_ambiguous([name])
@@ -272,14 +268,9 @@ class ParquetRows:
                 f"{self._url} has {own!r} only in a folder's name; write the ids into the files, "
                 "or number the rows with --id-column none"
             )
-        indexes = range_indexes(self._file.schema_arrow)
-        ids = indexes.get(find(name, indexes, self._url))
-        if ids is not None and ids != range(first_id, first_id + self.rows):
-            raise InputError(
-                f"{self._url} has its ids as a pandas index that was not stored; "
-                "write it with index=True, or after reset_index()"
-            )
-        return ids is not None
+        return has_index_of_ids(
+            self._file.schema_arrow, name, range(first_id, first_id + self.rows), self._url
+        )
 
     def refuse_ambiguous(self, names: Sequence[str]) -> None:
         """Raises `InputError` if several of the file's columns answer to one of these names."""
@@ -362,13 +353,6 @@ class ParquetRows:
         if first == last:
             return batch
         return batch.take(np.delete(np.arange(len(batch)), self._deleted[first:last] - position))
-
-
-def range_indexes(schema: pa.Schema) -> dict[str, range]:
-    """pandas keeps an index of evenly spaced integers in a table's metadata, and not as a column."""
-    indexes = json.loads((schema.metadata or {}).get(b"pandas", "{}")).get("index_columns", [])
-    ranges = (index for index in indexes if isinstance(index, dict) and isinstance(index.get("name"), str))
-    return {index["name"]: range(index["start"], index["stop"], index["step"]) for index in ranges}
 
 
 def _members(kind: pa.DataType, above: tuple = ()) -> Iterator[tuple[tuple, bytes | None]]:
