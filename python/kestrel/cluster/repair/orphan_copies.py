@@ -138,15 +138,18 @@ class OrphanRepair:
         #: Listing every orphan is costly, so it is rare while nothing changes.
         self._passes_to_skip = 0
 
-    def run(self, repair: Repair, is_outdated: Callable[[], bool]) -> None:
-        """Gives each lone file and label another host. It waits for the nodes that have not been up since a restore."""
+    def run(self, repair: Repair, is_outdated: Callable[[], bool], is_urgent: bool = False) -> None:
+        """Gives each lone file and label another host.
+
+        It waits for nodes that may yet show a copy, unless it `is_urgent` because a known holder has been lost.
+        """
         gets = [Get(keys.ORPHANS, prefix=True), Get(keys.UNHEARD, prefix=True)]
         gets.append(Get(keys.LABELS, prefix=True, keys_only=True))
         shares, unheard, label_keys = self._etcd.txn(then=gets, fast=True).reads
-        if not shares or catalog.unheard_hosts(unheard):
+        if not shares or (catalog.unheard_hosts(unheard) and not is_urgent):
             self._since = {}
             return
-        if (circumstances := (repair.members, repair.draining, shares)) != self._circumstances:
+        if (circumstances := (repair.members, repair.draining, shares, is_urgent)) != self._circumstances:
             self._circumstances, self._passes_to_skip = circumstances, 0
         if self._passes_to_skip:
             self._passes_to_skip -= 1
@@ -154,7 +157,7 @@ class OrphanRepair:
         lone = [file for file in lone_files(repair.client, self._etcd, repair.members) if file.holders]
         labelled = {entry.key.removeprefix(keys.LABELS) for entry in label_keys}
         lone += _lone_labels(shares, labelled, repair.members)
-        due = self._past_their_grace(repair, lone)
+        due = lone if is_urgent else self._past_their_grace(repair, lone)
         introduce_once = cache(partial(introduce, repair.client, self._etcd))
         for each in due:
             if is_outdated():
