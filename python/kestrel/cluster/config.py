@@ -144,8 +144,8 @@ class Settings:
     stall_seconds: float = 60
     #: A disk on which one read, write or sync takes this long counts as failed, until it answers again.
     disk_stall_seconds: float = 30
-    #: The files of a node that has been away for this long are copied again.
-    repair_after_seconds: float = 10
+    #: The files of a node that has been silent or away for this long are copied again, whatever its lease.
+    repair_after_seconds: float = 3
     #: After SIGTERM, a host stays for up to this long to hand over its work. With 0 it leaves at once.
     notice_seconds: float = NOTICE_SECONDS
     #: How often files are repaired and collected, and how fast each node rereads its disk.

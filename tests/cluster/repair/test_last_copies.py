@@ -12,7 +12,7 @@ from kestrel.cluster.disk import Disk
 from kestrel.cluster.host.supervisor import request_node
 from kestrel.cluster.processes import ProcessRegistry
 from kestrel.cluster.repair import drain
-from kestrel.cluster.repair.repair import Absences, Repair
+from kestrel.cluster.repair.repair import Repair
 from kestrel.errors import UnavailableError
 
 from tests.cluster.conftest import PATIENCE_SECONDS
@@ -132,7 +132,7 @@ def test_nobody_relies_on_a_node_that_has_given_notice_since_they_looked(stored)
     try:
         disk, client = Disk(rig.config.nodes[third].dir), rig.config.store_client()
         with pytest.raises(Overtaken):
-            Repair(third, before, set(), Absences(0), disk, client).tend(copy_list(rig, name))
+            Repair(third, before, set(), disk, client).tend(copy_list(rig, name))
         assert rig.path(third, name).exists()
         with pytest.raises(Overtaken):
             copy_list(rig, name).add(before[first])

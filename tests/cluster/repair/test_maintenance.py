@@ -11,7 +11,7 @@ from kestrel.cluster.catalog.copies import CopyList, Overtaken
 from kestrel.cluster.catalog.manifest import Manifest
 from kestrel.cluster.disk import Disk
 from kestrel.cluster.repair import drain, health
-from kestrel.cluster.repair.repair import Absences, Repair
+from kestrel.cluster.repair.repair import Repair
 from kestrel.errors import UnavailableError
 
 from tests.files import find_files
@@ -188,9 +188,9 @@ def test_a_repair_sends_nothing_to_a_node_that_has_just_been_drained(start_rig):
     (third,) = rig.config.nodes.keys() - {first, second}
     members = {node: member for node, member in membership.members(rig.etcd).items() if node != second}
     disk = Disk(rig.config.nodes[first].dir)
-    stale = Repair(first, members, set(), Absences(0), disk, rig.config.store_client())
+    stale = Repair(first, members, set(), disk, rig.config.store_client())
     rig.kestrel("drain", third)
-    stale.tend(listed := copy_list(rig, name))
+    stale.send(listed := copy_list(rig, name), [members[first].peer])
     assert third not in listed.copies.nodes and not rig.path(third, name).exists()
 
 
@@ -203,7 +203,7 @@ def test_a_spare_copy_is_not_given_up_for_one_on_a_node_that_has_just_been_drain
     plant(rig, name, first, third)
     (listed := copy_list(rig, name)).add((members := membership.members(rig.etcd))[third])
     disk = Disk(rig.config.nodes[third].dir)
-    stale = Repair(third, members, set(), Absences(0), disk, rig.config.store_client())
+    stale = Repair(third, members, set(), disk, rig.config.store_client())
     rig.kestrel("drain", first)
     with contextlib.suppress(Overtaken):
         stale.tend(listed)

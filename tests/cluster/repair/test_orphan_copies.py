@@ -12,7 +12,7 @@ from kestrel.cluster import membership
 from kestrel.cluster.catalog import keys
 from kestrel.cluster.disk import Disk
 from kestrel.cluster.repair import orphan_copies
-from kestrel.cluster.repair.repair import Absences, Repair
+from kestrel.cluster.repair.repair import Repair
 from kestrel.cluster.restore import labels
 from kestrel.errors import DataLostError
 
@@ -172,7 +172,7 @@ def test_hosts_that_take_no_file_do_not_keep_an_orphan_short_for_good(start_rig)
     others, disk = config.nodes.keys() - {source}, Disk(config.nodes[source].dir)
 
     def pass_of_repair() -> set[str]:
-        repair = Repair(source, membership.members(rig.etcd), (), Absences(0), disk, client)
+        repair = Repair(source, membership.members(rig.etcd), (), disk, client)
         orphan_copies.OrphanRepair(config, rig.etcd).run(repair, lambda: False)
         return orphan.good_copies()
 

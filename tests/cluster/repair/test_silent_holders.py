@@ -16,7 +16,7 @@ from kestrel.cluster.disk import Disk
 from kestrel.cluster.processes import ProcessRegistry
 from kestrel.cluster.repair import health, inventory, orphan_copies
 from kestrel.cluster.repair.disk_probe import DiskProbe
-from kestrel.cluster.repair.repair import Absences, Repair
+from kestrel.cluster.repair.repair import Repair
 
 from tests.files import find_files
 
@@ -152,7 +152,7 @@ def test_a_node_that_comes_and_goes_does_not_put_off_the_repair_of_an_orphan_for
     def is_repaired() -> bool:
         away = next(absentees)
         members = {node: member for node, member in membership.members(rig.etcd).items() if node != away}
-        orphan_repair.run(Repair(holders[1], members, (), Absences(1), disk, client), lambda: False)
+        orphan_repair.run(Repair(holders[1], members, (), disk, client), lambda: False)
         return sum(rig.path(node, name).exists() for node in config.nodes) >= 2
 
     rig.until(is_repaired)

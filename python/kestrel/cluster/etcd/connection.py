@@ -32,7 +32,7 @@ _START_SECONDS = 6.0
 _NAMES_SECONDS = 20
 #: Leases grow with the cluster, so that its renewals and checks cost etcd no more. See journal/designs/etcd-load.md.
 _LEASE_SECONDS_PER_HOST = 0.3
-#: Repair waits for a silent node's lease. Jobs do not.
+#: Neither repair nor a job waits for a silent node's lease.
 _LEASE_SECONDS_MAX = 60
 
 

@@ -1,7 +1,8 @@
 """What the catalog expects of one node, beside what its disk has."""
 
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterator, Mapping
 from collections.abc import Set as AbstractSet
+from functools import cached_property
 from typing import NamedTuple
 
 from kestrel.cluster.catalog import catalog, keys
@@ -18,6 +19,8 @@ class Holding(NamedTuple):
     copies: Copies
     #: Whether the disk has a file of that name whose footer claims the right checksum.
     is_present: bool
+    #: That of the record of `copies`, or 0 if they are the manifest's.
+    revision: int
 
 
 class _Sealed:
@@ -37,25 +40,35 @@ class _Sealed:
 
 
 class Holdings:
-    """The catalog's view of one node's files. Load the manifests and the copies, then `compare`."""
+    """The catalog's view of one node's files, from the entries under `keys.MANIFESTS` and `keys.COPIES`."""
 
-    def __init__(self, node: str):
-        self._node = node
+    def __init__(
+        self,
+        node: str,
+        manifests: Mapping[str, Entry],
+        copies: Mapping[str, Entry],
+        earlier: "Holdings | None" = None,
+    ):
+        """The manifests that `earlier` has seen are not decoded again."""
+        self._node, self.manifests, self.copies = node, manifests, copies
+        self._moved = catalog.moved_copies(copies.values())
         self._sealed: dict[str, _Sealed] = {}
-        self._moved: dict[str, dict[str, Copies]] = {}
-
-    def load_manifests(self, entries: Iterable[Entry]) -> None:
-        """Takes the current manifests. Those already seen are not decoded again."""
-        known, self._sealed = self._sealed, {}
-        for entry in entries:
-            folder = entry.key.removeprefix(keys.MANIFESTS)
+        known: dict[str, _Sealed] = earlier._sealed if earlier else {}
+        for key, entry in manifests.items():
+            folder = key.removeprefix(keys.MANIFESTS)
             # An etcd that was set back to the middle of a job has it seal its folder a second time.
             is_same = folder in known and known[folder].packed == entry.value
-            self._sealed[folder] = known[folder] if is_same else _Sealed(entry.value, self._node)
+            self._sealed[folder] = known[folder] if is_same else _Sealed(entry.value, node)
 
-    def load_copies(self, entries: Iterable[Entry]) -> None:
-        """Takes the current records of the files that repair has moved."""
-        self._moved = catalog.moved_copies(entries)
+    @cached_property
+    def listed(self) -> list[Holding]:
+        """The files that the catalog places on this node, whatever its disk has."""
+        return list(self.compare({}))
+
+    @cached_property
+    def partners(self) -> set[str]:
+        """The nodes that hold any of those."""
+        return {node for holding in self.listed for node in holding.copies.nodes}
 
     def is_sealed(self, folder: str) -> bool:
         """False may be out of date."""
@@ -77,6 +90,6 @@ class Holdings:
             moved_here = {name for name, at in moved.items() if self._node in at.nodes + at.leaving}
             names = (sealed.first_here - moved.keys()) | moved_here | found.keys()
             for name, file in sealed.files(names).items():
-                yield Holding(
-                    folder, file, moved.get(name) or Copies(file.nodes), found.get(name) == file.checksum
-                )
+                copies = moved.get(name) or Copies(file.nodes)
+                revision = self.copies[keys.copies(folder, name)].modified if name in moved else 0
+                yield Holding(folder, file, copies, found.get(name) == file.checksum, revision)

@@ -1,13 +1,12 @@
 """Brings each of a node's files to the good copies that the cluster's redundancy asks for, and no more.
 
 There is no repair leader. A node owns up to the copies that it has lost, sends out those that it is
-the last to hold, and removes its own spare ones. journal/designs/garbage-collection.md argues that this is safe.
+the last to hold (`sender`), and removes its own spare ones. journal/designs/garbage-collection.md argues that this is safe.
 Two kinds of file need the help of one member: the last copies on a disk that has failed (`rescue`), and those of
 orphans, which have no list in the catalog (`orphan_copies`). Each only lists the copies, and `Repair.send` does the rest.
 """
 
 import logging
-import time
 from collections.abc import Collection, Iterable, Mapping
 from dataclasses import dataclass
 from functools import cached_property
@@ -25,33 +24,18 @@ from kestrel.runtime.member import Member
 log = logging.getLogger(__name__)
 
 
-class Absences:
-    """How long each node has been seen missing. The clock only puts repairs off; it permits nothing."""
-
-    def __init__(self, grace_seconds: float):
-        self._grace_seconds = grace_seconds
-        self._since: dict[str, float] = {}
-
-    def forget(self, present: Collection[str]) -> None:
-        """Clears the absence of the nodes that are `present`."""
-        self._since = {node: since for node, since in self._since.items() if node not in present}
-
-    def may_return(self, node: str) -> bool:
-        """Whether an absent node is still within its grace, which starts when this is first asked."""
-        now = time.monotonic()
-        return now - self._since.setdefault(node, now) < self._grace_seconds
-
-
 @dataclass
 class Repair:
     """One node's view of the cluster during one pass."""
 
     node: str
+    #: Without those that have fallen silent.
     members: Mapping[str, Member]
     draining: Collection[str]
-    absences: Absences
     disk: Disk
     client: _native.StoreClient
+    #: The nodes that have been away for too long to be waited for.
+    lost: Collection[str] = ()
 
     @cached_property
     def redundancy(self) -> Redundancy:
@@ -63,8 +47,6 @@ class Repair:
         copies = holding.copies
         if self.node not in copies.nodes or not holding.is_present:
             return True
-        if self._must_send(copies):
-            return bool(self.redundancy.targets(self._staying(copies.nodes), self._takers(copies)))
         return self._is_spare(copies)
 
     def tend(self, listed: CopyList) -> None:
@@ -79,8 +61,6 @@ class Repair:
             elif state != State.GOOD:
                 listed.strike(self.node)
                 log.warning("the copy of %s here is %s", listed, state)
-            elif self._must_send(copies):
-                self.send(listed, [self.members[self.node].peer])
             elif self._is_spare(copies) and (others := self._proven_elsewhere(listed, self.redundancy)):
                 self._remove(listed, others)
         elif state == State.MISSING:
@@ -111,13 +91,14 @@ class Repair:
                 kept.remove(holder)
         return self.members[self.node] not in kept
 
-    def _must_send(self, copies: Copies) -> bool:
+    def must_send(self, copies: Copies) -> bool:
+        """Whether the file is short of a copy that is this node's to make. No I/O."""
         staying = self._staying(copies.nodes)
-        if self.redundancy.is_met(staying):
+        if self.node not in copies.nodes or self.redundancy.is_met(staying):
             return False
-        absent = [node for node in copies.nodes if node not in self.members and node not in self.draining]
-        expected = sum(self.absences.may_return(node) for node in absent)
-        can_wait = expected and len({holder.host for holder in staying}) + 1 >= self.redundancy.copies
+        absent = (node for node in copies.nodes if node not in self.members and node not in self.draining)
+        may_return = any(node not in self.lost for node in absent)
+        can_wait = may_return and len({holder.host for holder in staying}) + 1 >= self.redundancy.copies
         return not can_wait and (staying or present(copies.nodes, self.members))[0].name == self.node
 
     def _takers(self, copies: Copies) -> list[Member]:
