@@ -1,7 +1,7 @@
 """Notices deaths sooner than a lease can. Each node looks after its own worker, and the next node in a ring.
 
 A refused connection proves that a process is gone, however busy the machines are. Silence proves nothing,
-and is left to the lease.
+so it ends no lease, and only starts repair (`repair/watch.py`).
 """
 
 from __future__ import annotations
