@@ -34,6 +34,8 @@ class Orphaned:
         self.good = rig.path(self.holders[0], self.name).read_bytes()
         rig.until(lambda: all(self.label(node).exists() for node in self.holders))
         rig.until(lambda: not any(map(self.from_writer, self.holders)))
+        # A holder that is lost while it is staged would be given a stand-in.
+        no_repair = rig.arm("repair.before_copy", "always enospc")
         if not has_label:
             # A node that has seen no manifest makes no label.
             rig.etcd.delete(keys.manifest(self.folder))
@@ -43,6 +45,7 @@ class Orphaned:
             rig.etcd.delete(keys.label(self.folder))
             rig.cluster.up()
         self.restore()
+        no_repair.unlink()
 
     def restore(self) -> None:
         etcd = self.rig.etcd

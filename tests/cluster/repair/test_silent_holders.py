@@ -50,7 +50,7 @@ def cluster_metrics(rig) -> list[str]:
 
 
 def test_status_counts_no_copy_on_a_node_that_is_lost_but_still_has_its_lease(start_rig):
-    rig = with_a_batch(start_rig)
+    rig = with_a_batch(start_rig, repair_after_seconds=3600)
     lost = last_holder(rig)
     held = [name for name, nodes in rig.listed().items() if lost in nodes]
     with frozen(rig, lost):
@@ -278,8 +278,10 @@ def test_a_repeated_drain_does_not_count_a_copy_that_was_bad_before_its_holder_f
 
 def test_a_drain_has_a_copy_made_in_place_of_a_silent_one(start_rig):
     rig, name, first, (silent, _) = with_a_stand_in(start_rig, 4)
+    armed = rig.arm("repair.before_copy", "always enospc")  # Or repair might make the copy first.
     rig.flip_a_bit(silent, name)
     with frozen(rig, silent):
         rig.kestrel("drain", first)
         assert len(good_copies(rig, name, first)) == 2
+    armed.unlink()
     rig.until(lambda: rig.is_settled() and len(good_copies(rig, name, first)) == 2)

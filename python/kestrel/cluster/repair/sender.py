@@ -1,6 +1,6 @@
 """Sends out the files that are short of a copy, of which this node is the first holder that is left.
 
-The lost host may have taken etcd's leader with it. So the copies are made from what the node's mirrors show, and
+A silent host may have taken etcd's leader with it. So the copies are made from what the node's mirrors show, and
 another thread lists them once etcd answers. The swap fails if the mirror was behind, and the taker's own maintenance
 then lists the copy or removes it.
 """

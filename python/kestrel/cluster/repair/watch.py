@@ -4,6 +4,7 @@ A verdict only starts copies and keeps spare ones, so a wrong one loses nothing.
 """
 
 import logging
+import math
 import random
 import time
 from collections import defaultdict
@@ -68,7 +69,12 @@ class Watch:
         remote = [members[name] for name in sorted(watched) if name in members and members[name].host != here]
         began, asked = time.monotonic(), self._due(remote)
         answers = self._client.ping([member.peer for member in asked], _PING_SECONDS)
-        heard = {member.name for member, answer in zip(asked, answers, strict=True) if answer}
+        # One that answers that it does not serve is not silent. It is leaving the members, or has met a restore.
+        heard = {
+            member.name
+            for member, is_serving in zip(asked, answers, strict=True)
+            if is_serving or math.isinf(self._client.seconds_since_failure(member.peer))
+        }
         hosts = {member.host for member in asked if member.name not in heard}
         silent = {member.name for member in remote if member.host in hosts} - heard
         # If nobody answers, the fault is likely to be here. The count then waits for the network to return.
