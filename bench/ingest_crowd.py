@@ -29,7 +29,6 @@ from kestrel.cluster.config import Config
 from kestrel.cluster.etcd import Session, connect, server
 from kestrel.cluster.etcd.members import DESIRED_MEMBERS
 from kestrel.cluster.membership import NODES, WORKERS
-from kestrel.cluster.restore import write_offs
 from kestrel.cluster.storage.ingest import ingest
 from kestrel.core.system import allow_many_connections
 from kestrel.errors import KestrelError
@@ -85,8 +84,6 @@ def crowd(arguments: argparse.Namespace, first: int, start: Barrier, news: "Simp
     real = Config.load(arguments.folder)
     config = for_stand_ins(real, arguments.machines)
     connect(config).put(DESIRED_MEMBERS, connect(real).list(DESIRED_MEMBERS)[0].value)
-    if arguments.no_census:
-        write_offs.are_kept = lambda config: False
     numbers = range(first, arguments.machines, PROCESSES)
     paths = [write_slice(arguments.folder, number, STAND_IN_ROWS, arguments.keys) for number in numbers]
     machines = [join(config, number, arguments.machines) for number in numbers]
@@ -141,7 +138,6 @@ def main() -> None:
     parser.add_argument("machines", type=int)
     parser.add_argument("--thieves", type=int, default=0, help="busy loops on etcd's core")
     parser.add_argument("--keys", action="store_true", help="give the stand-ins' rows ids of text")
-    parser.add_argument("--no-census", action="store_true", help="ask no supervisor about restores")
     arguments = parser.parse_args()
     core, *others = sorted(os.sched_getaffinity(0))
     os.sched_setaffinity(0, others)

@@ -179,11 +179,6 @@ class Cluster:
     def rack_of(self, host: Host) -> list[Host]:
         return [other for other in self.hosts if other.rack == host.rack]
 
-    def is_in_doubt_without(self, lost: list[Host]) -> bool:
-        """Whether docs/recovery.md lets the cluster wait for an operator's word once these hosts fall silent together."""
-        answering, size = len(self.hosts) - len(lost), len(self.hosts) + len(self.gone)
-        return len(set(lost) & set(self.hosts[:CONTROL_HOSTS])) > 1 and answering < max(4, size / 2)
-
     def named(self, name: str) -> Host:
         return next(host for host in self.hosts if host.name == name)
 

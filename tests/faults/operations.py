@@ -175,6 +175,7 @@ class Operations:
             new = [host for host in self._control if host not in old]
             self._insist("backup", backup)
             with actions.power_loss(cluster, Victim(old), rng):
+                self._insist("etcd", "write-off", *(host.name for host in old))
                 self._insist("restore", backup, "--without", *(host.name for host in old), on=rng.choice(new))
                 batch = workload.new_batch()
                 self._until("an ingest after a restore", lambda: client.ingest(batch).ok)
@@ -247,8 +248,6 @@ class Operations:
                 for host in hosts:
                     with actions.disk_out(cluster, host):
                         host.disk.format()
-                if cluster.is_in_doubt_without(hosts):
-                    self._insist("etcd", "write-off", *(host.name for host in hosts))
                 workload.ingest_once(nemesis.client)
                 self._until(
                     "a job without the rack", lambda: workload.run(nemesis.client, workload.new_job(rng)).ok

@@ -48,11 +48,7 @@ class Client:
     @property
     def _etcd(self) -> etcd.Etcd:
         """For one call, which ends if the catalog is restored under it."""
-        return self._connection.anew()
-
-    def _current(self) -> etcd.Etcd:
-        """The same, once it is sure that no other catalog has replaced this one."""
-        return gate.passed(self._config, self._etcd)
+        return gate.passed(self._config, self._connection.anew())
 
     def __repr__(self) -> str:
         return f"<Client of {self._config.path}>"
@@ -111,16 +107,15 @@ class Client:
 
     def datasets(self) -> list[datasets.Dataset]:
         """Every dataset that has a batch, with its size, dimension and metric."""
-        return datasets.list_datasets(self._current())
+        return datasets.list_datasets(self._etcd)
 
     def batches(self, dataset: str) -> list[Batch]:
         """Oldest first."""
-        return datasets.list_batches(self._current(), dataset)
+        return datasets.list_batches(self._etcd, dataset)
 
     def drop(self, dataset: str, *batches: str) -> None:
         """Leaves these batches out of all jobs submitted from now on."""
-        with gate.around(self._config, self._etcd):
-            drop(self._etcd, dataset, batches)
+        drop(self._etcd, dataset, batches)
 
     def expire(
         self, dataset: str, *, batches_before=None, jobs_before=None, allow_empty: bool = False
@@ -129,8 +124,7 @@ class Client:
 
         If that would leave no batch with a date, it raises `InputError` and changes nothing, unless you `allow_empty`.
         """
-        with gate.around(self._config, self._etcd):
-            return list(expiry.expire(self._etcd, dataset, batches_before, jobs_before, allow_empty))
+        return list(expiry.expire(self._etcd, dataset, batches_before, jobs_before, allow_empty))
 
     def run(
         self,
@@ -162,7 +156,7 @@ class Client:
         """
         chosen, window = JobOptions(k, **options), Window.of(since, until)
         request = starting.Request(job, dataset, chosen, same_batches, afresh, priority, window)
-        started = starting.start(self._config.store_client(), catalog := self._current(), request)
+        started = starting.start(self._config.store_client(), catalog := self._etcd, request)
         committed = jobs.follow(catalog, started, self._config.settings.stall_seconds, _ignore, _ignore)
         result = JobResult(self._config, catalog, job)
         if (
@@ -176,21 +170,19 @@ class Client:
 
     def result(self, job: str) -> JobResult:
         """Raises `NotCommittedError` before the job's commit."""
-        return JobResult(self._config, self._current(), job)
+        return JobResult(self._config, self._etcd, job)
 
     def jobs(self) -> list[dict]:
         """What `kestrel jobs --json` prints."""
-        return records.overview(self._current())
+        return records.overview(self._etcd)
 
     def cancel(self, job: str) -> None:
         """Stops a job that is queued or running, so that it commits nothing. One that is run afresh keeps its result."""
-        with gate.around(self._config, self._etcd):
-            jobs.cancel(self._etcd, job)
+        jobs.cancel(self._etcd, job)
 
     def delete(self, job: str) -> None:
         """Removes a job and its result, and frees its id."""
-        with gate.around(self._config, self._etcd):
-            jobs.delete(self._etcd, job)
+        jobs.delete(self._etcd, job)
 
 
 def _ignore(_: object) -> None:

@@ -39,7 +39,7 @@ def register(commands) -> None:
         nargs="+",
         default=[],
         metavar="HOST",
-        help="those of the first five that are switched off",
+        help="those of the first five that are switched off; two or more need `kestrel etcd write-off` first",
     )
     add("--overwrite", action="store_true", help="even though etcd is working")
     add("--name", metavar="HOST", help="this host (default: the one whose address is this machine's)")
@@ -84,8 +84,9 @@ def register(commands) -> None:
         actions,
         "write-off",
         _write_off_control_hosts,
-        "go on without some of the first five hosts, which are gone for good",
-        "Your word that no other catalog runs on them, and that none will. A host that returns joins as usual. "
+        "let a restore go without some of the first five hosts, which are off",
+        "Your word that no catalog runs on them, and that they will not return while cut off from the restored one. "
+        "The hosts that are running hold it, each until it restarts or hears from them. "
         "If they are only cut off, two catalogs may then both acknowledge.",
     )
     parser.add_argument("hosts", nargs="+", metavar="HOST")
@@ -171,22 +172,17 @@ def _found(arguments: argparse.Namespace) -> None:
 def _replace(arguments: argparse.Namespace) -> None:
     from kestrel.cluster import etcd, topology
     from kestrel.cluster.etcd.members import replace
-    from kestrel.cluster.restore.write_offs import wait_until_written_off
 
     config = _config(arguments)
     replace(topology.whole(config, etcd.connect(config)), arguments.old, arguments.new)
-    if arguments.old:
-        wait_until_written_off(config, etcd.connect(config), arguments.old)
     print(f"{arguments.new} is a member of etcd, and votes.")
 
 
 def _write_off_control_hosts(arguments: argparse.Namespace) -> None:
-    from kestrel.cluster import etcd
-    from kestrel.cluster.restore.write_offs import write_off
+    from kestrel.cluster.etcd.write_offs import write_off
 
-    config = _config(arguments)
-    write_off(config, etcd.connect(config), arguments.hosts)
-    print(f"Batches and commits no longer wait for {', '.join(arguments.hosts)}.")
+    write_off(_config(arguments), arguments.hosts)
+    print(f"A restore may now go without {', '.join(arguments.hosts)}.")
 
 
 def _vouch(arguments: argparse.Namespace) -> None:
@@ -211,7 +207,7 @@ def _ctl(arguments: argparse.Namespace) -> int:
 
 
 def _orphans(arguments: argparse.Namespace) -> None:
-    from kestrel.cluster.restore import gate, orphans
+    from kestrel.cluster.restore import orphans
 
     config, etcd = connect(arguments)
     action, names = arguments.action, arguments.folders
@@ -236,8 +232,7 @@ def _orphans(arguments: argparse.Namespace) -> None:
     if action == "list":
         _list(chosen, arguments.json)
     elif action == "discard":
-        with gate.around(config, etcd):
-            _discard(config, etcd, chosen, arguments.last_copy)
+        _discard(config, etcd, chosen, arguments.last_copy)
     else:
         _adopt(config, etcd, chosen, as_dropped=arguments.as_dropped, is_named=bool(names))
 

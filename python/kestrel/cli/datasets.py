@@ -97,7 +97,7 @@ def _ingest(arguments) -> None:
         raise InputError(f"--first-id is {arguments.first_id}; ids must be from 0 to 2^64 - 1")
     if arguments.max_rejects is not None and not arguments.reject_to:
         raise InputError("--max-rejects needs --reject-to FILE, so that no row is left out in silence")
-    config, etcd = shared.connect(arguments, gated=arguments.if_changed)
+    config, etcd = shared.connect(arguments)
     reading = shared.reading(arguments)
 
     def add(given, keep, stamp):
@@ -212,16 +212,14 @@ def _batches_of_job(arguments, config, etcd, live: dict[str, dict]) -> list[dict
 
 def _drop(arguments) -> None:
     from kestrel.cluster.catalog import datasets
-    from kestrel.cluster.restore import gate
     from kestrel.cluster.storage.drop import drop
     from kestrel.errors import InputError
 
     if bool(arguments.names) == arguments.all:
         raise InputError("name the batches to drop, or give --all, but not both")
-    config, etcd = shared.connect(arguments, gated=False)
-    with gate.around(config, etcd):
-        names = arguments.names or [batch.name for batch in datasets.list_batches(etcd, arguments.dataset)]
-        dropped = drop(etcd, arguments.dataset, names)
+    _, etcd = shared.connect(arguments)
+    names = arguments.names or [batch.name for batch in datasets.list_batches(etcd, arguments.dataset)]
+    dropped = drop(etcd, arguments.dataset, names)
     for batch in dropped:
         print(f"{arguments.dataset}: dropped batch {batch.name}, {batch.points:,} points")
 
@@ -229,7 +227,7 @@ def _drop(arguments) -> None:
 def _drain(arguments) -> None:
     from kestrel.cluster.repair import drain
 
-    config, etcd = shared.connect(arguments, gated=not arguments.undo)
+    config, etcd = shared.connect(arguments)
     if arguments.undo:
         drain.undrain(config, etcd, arguments.node)
         print(f"{arguments.node} takes files and jobs again")

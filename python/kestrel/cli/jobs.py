@@ -191,31 +191,25 @@ def _row(job: dict) -> dict:
 
 def _cancel(arguments) -> None:
     from kestrel.cluster.jobs import client
-    from kestrel.cluster.restore import gate
 
-    config, etcd = shared.connect(arguments, gated=False)
-    with gate.around(config, etcd):
-        job = client.cancel(etcd, arguments.job)
+    _, etcd = shared.connect(arguments)
+    job = client.cancel(etcd, arguments.job)
     print(f"job {job.id} is {job.state}")
 
 
 def _expire(arguments) -> None:
     from kestrel.cluster.jobs.expiry import expire
-    from kestrel.cluster.restore import gate
 
-    config, etcd = shared.connect(arguments, gated=False)
-    with gate.around(config, etcd):
-        dates = arguments.batches_before, arguments.jobs_before
-        done = list(expire(etcd, arguments.dataset, *dates, arguments.allow_empty))
+    _, etcd = shared.connect(arguments)
+    dates = arguments.batches_before, arguments.jobs_before
+    done = list(expire(etcd, arguments.dataset, *dates, arguments.allow_empty))
     for line in done or ["nothing is that old"]:
         print(f"{arguments.dataset}: {line}")
 
 
 def _delete(arguments) -> None:
     from kestrel.cluster.jobs import client
-    from kestrel.cluster.restore import gate
 
-    config, etcd = shared.connect(arguments, gated=False)
-    with gate.around(config, etcd):
-        client.delete(etcd, arguments.job)
+    _, etcd = shared.connect(arguments)
+    client.delete(etcd, arguments.job)
     print(f"job {arguments.job} is deleted")

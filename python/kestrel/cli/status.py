@@ -53,19 +53,15 @@ def _run(arguments: argparse.Namespace) -> None:
 
 
 def _state(arguments: argparse.Namespace) -> dict:
-    from concurrent.futures import ThreadPoolExecutor
-
     from kestrel.cluster import etcd
     from kestrel.cluster.config import Config
     from kestrel.cluster.monitoring import cluster_state
-    from kestrel.cluster.restore import census
+    from kestrel.cluster.restore import gate
 
     config = Config.load(arguments.cluster)
     catalog = etcd.connect(config)
     catalog.patience = 3  # For an etcd that is absent. A busy one is waited for as by any command.
-    with ThreadPoolExecutor(1) as pool:  # Both may wait for the same host.
-        doubt = pool.submit(census.doubt, config, catalog)
-        return cluster_state(config, catalog) | {"may_be_replaced": doubt.result()}
+    return cluster_state(config, catalog) | {"may_be_replaced": gate.doubt(config, catalog)}
 
 
 def _lines(state: dict):

@@ -27,7 +27,7 @@ from kestrel.cluster.membership import FAILING, NODES
 from kestrel.cluster.processes import ProcessRegistry, confine, log_to_stderr
 from kestrel.cluster.repair import inventory, maintenance, notice
 from kestrel.cluster.repair.disk_probe import DiskProbe
-from kestrel.cluster.restore import backup, census, witness
+from kestrel.cluster.restore import backup, witness
 from kestrel.cluster.restore.enrolment import Enrolment
 from kestrel.core.background import keep_running, stop_on_signals
 from kestrel.core.files import write_durably
@@ -38,8 +38,6 @@ log = logging.getLogger(__name__)
 
 #: A node whose disk has failed leaves within this time, even if saying why hangs on that disk.
 _NOTICE_SECONDS = 3
-#: While control hosts are silent, each try of a node to catch up asks every host. So larger clusters try less often.
-_CATCH_UP_SECONDS_PER_NODE = 0.05
 #: How long each step of joining waits for a busy etcd. To begin again would only give it more to do.
 _JOIN_BUSY_SECONDS = 20
 #: The pause after a failure to join doubles, until all the nodes together would try 50 times a second.
@@ -88,7 +86,7 @@ class NodeProcess:
             return self._release_supervisor()
         confine(config, node.name)
         fence = Fence.of_host(config, node.host, [node.name])
-        self._fence, self._etcd = fence, connect(config, patience=3, fence=fence)
+        self._etcd = connect(config, patience=3, fence=fence)
         self._store = self._open_store()
         self._store.set_stall_seconds(config.disk_stall_seconds)
         self._probe.start(self._stop)
@@ -97,7 +95,6 @@ class NodeProcess:
                 registry, node, self._store, self._serving, self._probe.fault() is not None
             ),
             "/metrics/cluster": lambda _: monitoring.cluster_metrics(config, self._etcd.anew()),
-            census.SEEN_PATH: lambda body: census.answer(fence, body),
             inventory.PATH: inventory.Inventory(node, self._probe, config.oversubscription).page,
         }
         address = node.address, node.metrics_port
@@ -205,10 +202,6 @@ class NodeProcess:
             keep_running("topology", lambda: self._enrolment.follow(context), context.stop)
             keep_running("liveness probe", LivenessProbe(context).watch, context.stop)
             keep_running("maintenance", lambda: maintenance.maintain(context), context.stop)
-            pause = max(1.0, _CATCH_UP_SECONDS_PER_NODE * len(config.nodes))
-            keep_running(
-                "catching up", lambda: census.catch_up(config, etcd, self._fence), context.stop, pause
-            )
             if is_users_etcd:
                 keep_running("witness", lambda: witness.keep_watch(context, set_back), context.stop)
             while not (context.session.lost or etcd.is_outlived or context.stop.is_set()):

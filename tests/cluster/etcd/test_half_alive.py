@@ -19,10 +19,12 @@ from kestrel.cluster import web
 from kestrel.cluster.config import HOST_PORTS, NODE_PORTS, Host
 from kestrel.cluster.errors import Rejected
 from kestrel.cluster.etcd import Session, connect, connect_to, disk
+from kestrel.cluster.etcd.disk import ask_hosts
 from kestrel.cluster.etcd.fence import Fence
+from kestrel.cluster.etcd.retirement import RetiredHosts
 from kestrel.cluster.host import layout
 from kestrel.cluster.processes import ProcessRegistry
-from kestrel.cluster.restore import generation, write_offs
+from kestrel.cluster.restore import generation
 from test_etcd_members import crash, held_by_each_member, kept_aside, start_hosts, voters
 
 POINTS = np.eye(30, dtype=np.float32)
@@ -218,9 +220,16 @@ def test_a_forked_child_can_use_its_own_client_and_its_parents(start_cluster):
     assert len(client.datasets()) == 3
 
 
-def test_a_cold_start_does_not_wait_for_a_spare_host_that_was_retired(start_cluster):
-    cluster = start_cluster(4)
+@pytest.mark.parametrize("is_dead", [False, True])
+def test_a_cold_start_does_not_wait_for_a_spare_host_that_was_retired(start_cluster, is_dead):
+    cluster = start_cluster(4, lease_seconds=4)
+    if is_dead:
+        crash(cluster, "host3")
+        cluster.kestrel("etcd", "write-off", "host3")
     cluster.kestrel("drain", "node3")
+    cluster.wait_for(
+        lambda _: not is_dead or all(each.retired for each in ask_hosts(cluster.config).values())
+    )
     crash(cluster, *cluster.config.hosts)
     start_hosts(cluster, "host0", "host1", "host2")
     connect(cluster.config, patience=120).get("test")
@@ -236,14 +245,14 @@ def test_a_host_stays_retired_through_a_restore(start_cluster, tmp_path, backup,
     crash(cluster, "host3")
     cluster.kestrel("backup", tmp_path / "backup")
     cluster.kestrel("restore", tmp_path / backup, "--overwrite", "--without", "host3")
-    etcd = connect(cluster.config, patience=120)
-    cluster.wait_for(lambda _: all(etcd.get(write_offs.WRITTEN_OFF + host) for host in staying))
+    marks = {"node3"} if backup == "backup" else set()
+    for host in staying:  # As each supervisor does within a second.
+        RetiredHosts(cluster.config, host).update(marks)
     if loses_a_note:
         crash(cluster, "host2")
-        (note := write_offs.NoteFile(cluster.config, "host2")).path.unlink()
+        (note := RetiredHosts(cluster.config, "host2")).path.unlink()
         start_hosts(cluster, "host2")
-        cluster.wait_for(lambda _: "host2" not in note.read().written_off)
-        assert note.read().retired == {"host3"}
+        cluster.wait_for(lambda _: note.read() == ["host3"])
     crash(cluster, *staying)
     start_hosts(cluster, *staying)
     connect(cluster.config, patience=120).get("test")

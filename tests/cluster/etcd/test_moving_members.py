@@ -29,6 +29,7 @@ def test_a_restore_that_is_killed_leaves_no_etcd_and_one_member_is_not_replaced(
     cluster = start_cluster(3)
     cluster.kestrel("backup", tmp_path / "backup")
     crash(cluster, "host1", "host2")
+    cluster.kestrel("etcd", "write-off", "host1", "host2")
     restore, folder = (
         ("restore", tmp_path / "backup", "--without", "host1", "host2"),
         cluster.dir / "host0/etcd",

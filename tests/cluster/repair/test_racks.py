@@ -9,9 +9,7 @@ from kestrel import errors
 from kestrel.cluster import membership
 from kestrel.cluster.catalog.records import COORDINATOR
 from kestrel.cluster.processes import ProcessRegistry
-from kestrel.cluster.restore.write_offs import PLEDGED
 
-from tests.cluster.restore.test_replaced_catalog import wait_until_none_is_written_off
 from tests.files import find_files
 
 
@@ -56,8 +54,6 @@ def assert_reads_whole(rig, job: str, points) -> None:
 def test_five_hosts_go_on_without_a_rack_of_two(start_rig):
     rig = start_rig(5, 5, "--racks=3", lease_seconds=4)
     rig.client.ingest("cards", points := rig.points(2000))
-    wait_until_none_is_written_off(rig.cluster)
-    rig.until(lambda: len(rig.etcd.list(PLEDGED)) == 3)
     destroy(rig.config, *(host.name for host in max(rig.config.racks.values(), key=len)))
     rig.cluster.wait_for(lambda status: sum(node["state"] == "up" for node in status["nodes"]) == 3)
     assert_reads_whole(rig, "night", points)
@@ -70,8 +66,6 @@ def test_five_hosts_go_on_without_a_rack_of_two_that_has_no_member(start_rig):
     rack = [host.name for host in max(rig.config.racks.values(), key=len)]
     assert rack == ["host0", "host4"]
     rig.kestrel("etcd", "replace", "host0", "host3")
-    wait_until_none_is_written_off(rig.cluster)
-    rig.until(lambda: len(rig.etcd.list(PLEDGED)) == 5)
     destroy(rig.config, *rack)
     rig.cluster.wait_for(lambda status: sum(node["state"] == "up" for node in status["nodes"]) == 3)
     assert_reads_whole(rig, "night", points)
@@ -143,7 +137,6 @@ def test_files_stored_before_racks_were_named_move_and_one_rack_alone_stores_not
     destroy(config, "host3", "host4")
     rig.cluster.wait_for(lambda status: status["ray"]["head"] in ("host0", "host1", "host2"))
     rig.until(lambda: [bool(member.worker) for member in membership.members(rig.etcd).values()] == [True] * 3)
-    rig.kestrel("etcd", "write-off", "host3", "host4")
     assert_reads_whole(rig, "first", points)
     # This client read the cluster file before it named any rack.
     with pytest.raises(errors.UnavailableError, match="needs two hosts in two racks"):

@@ -36,13 +36,11 @@ def restore(cluster, tmp_path) -> int:
 
 
 def as_an_earlier_release_left_it(cluster):
-    """Its files did not name their cluster, and it kept no write-offs."""
+    """Its files did not name their cluster."""
     for marker in cluster.dir.glob("*/restored-*"):
         marker.write_text("")
     for note in find_files(cluster.dir, f"*/etcd/*/{disk.NOTE}"):
         note.write_text(json.dumps(json.loads(note.read_text())[:4]))
-    for write_offs in cluster.dir.glob("*/written-off"):
-        write_offs.unlink()
 
 
 def start_spare(cluster):

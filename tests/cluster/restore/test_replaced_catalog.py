@@ -9,29 +9,26 @@ import time
 import kestrel
 import numpy as np
 import pytest
-from kestrel.cluster.catalog import keys
 from kestrel.cluster.etcd import connect, connect_to
 from kestrel.cluster.etcd.disk import EtcdDisk, ask_hosts
+from kestrel.cluster.etcd.retirement import RetiredHosts
 from kestrel.cluster.membership import NODES
 from kestrel.cluster.processes import ProcessRegistry
-from kestrel.cluster.restore.write_offs import WRITTEN_OFF, NoteFile
 from kestrel.errors import UnavailableError
 
 from tests.cluster.etcd.test_etcd_members import crash, kept_aside, start_hosts, wait_until_waiting
 
 OLD, NEW = ["host0", "host1", "host2"], ["host3", "host4"]
-OUT_OF_REACH, TOO_FEW = "hosts are out of reach", "too few hosts have joined"
 
 
 @pytest.fixture
 def restored(start_cluster, tmp_path):
     """Six hosts. The catalog was restored on `NEW` while `OLD` were off, and has acknowledged a batch."""
     cluster = start_cluster(6, lease_seconds=4)
-    wait_until_none_is_written_off(cluster)
     ingest(cluster, "saved", 0)
     cluster.kestrel("backup", tmp_path / "backup")
     crash(cluster, *OLD)
-    cluster.kestrel("restore", tmp_path / "backup", "--name", NEW[0], "--without", *OLD)
+    restore_without(cluster, tmp_path / "backup", NEW[0], OLD)
     cluster.wait_for(lambda status: sum(bool(node["worker_pid"]) for node in status["nodes"]) == 3)
     ingest(cluster, "after", 100)
     return cluster
@@ -63,11 +60,6 @@ def until(condition):
     while not condition():
         assert time.monotonic() < deadline
         time.sleep(0.1)
-
-
-def wait_until_none_is_written_off(cluster):
-    files = [NoteFile(cluster.config, host.name) for host in cluster.config.control_hosts]
-    until(lambda: not any(note.written_off or note.retired for note in map(NoteFile.read, files)))
 
 
 def test_old_members_wait_for_the_hosts_that_may_hold_a_newer_catalog(restored):
@@ -116,27 +108,19 @@ def test_whoever_saw_the_restored_catalog_refuses_the_old_one_after_a_restart(re
     assert batches(restored) == ["after", "saved"]
 
 
-def test_a_second_restore_that_leaves_out_the_hosts_of_the_first_acknowledges_nothing(restored, tmp_path):
+def test_a_second_restore_that_leaves_out_the_hosts_of_the_first_is_refused(restored, tmp_path):
     take_away(restored, *NEW, "host5")
+    restored.env["XDG_STATE_HOME"] = str(tmp_path / "newcomer")
     start_hosts(restored, *OLD)
     wait_until_waiting(restored, OLD, "host3, host4, where a restore")
-    assert ingest_after_a_second_restore(restored, tmp_path).returncode == 7
+    assert_that_a_restore_is_refused(restored, tmp_path / "backup", OLD[0], NEW)
 
-
-def test_nor_does_one_on_old_members_that_have_lost_their_etcd_data(restored, tmp_path):
-    take_away(restored, *NEW, "host5")
+    crash(restored, *OLD)
     for host in OLD:
         shutil.rmtree(restored.dir / host / "etcd")
     start_hosts(restored, *OLD)
     wait_until_waiting(restored, OLD, "`kestrel restore` a backup")
-    assert ingest_after_a_second_restore(restored, tmp_path).returncode == 7
-
-
-def ingest_after_a_second_restore(cluster, tmp_path):
-    cluster.env["XDG_STATE_HOME"] = str(tmp_path / "newcomer")
-    cluster.kestrel("restore", tmp_path / "backup", "--without", *NEW)
-    wait_for_nodes_on(cluster, OLD)
-    return try_ingest(cluster, tmp_path, TOO_FEW)
+    assert_that_a_restore_is_refused(restored, tmp_path / "backup", OLD[0], NEW)
 
 
 def test_a_restore_can_be_repeated_while_the_same_hosts_are_off(restored, tmp_path):
@@ -174,7 +158,6 @@ def test_after_a_power_cut_a_dead_spare_host_holds_up_the_members_until_a_person
 
 def start_and_back_up(start_cluster, hosts: int, tmp_path):
     cluster = start_cluster(hosts, lease_seconds=4)
-    wait_until_none_is_written_off(cluster)
     cluster.kestrel("backup", tmp_path / "backup")
     return cluster
 
@@ -184,13 +167,6 @@ def take_away(cluster, *hosts):
     crash(cluster, *hosts)
     for host in hosts:
         (cluster.dir / host).rename(cluster.dir / f"{host}-away")
-
-
-def lose_in_turn(cluster):
-    take_away(cluster, "host3")
-    catalog = connect(cluster.config, patience=120)
-    until(lambda: (entry := catalog.get(WRITTEN_OFF + "host4")) and entry.value == ["host3"])
-    take_away(cluster, "host4")
 
 
 def bring_back(cluster, *hosts):
@@ -203,98 +179,59 @@ def wait_for_nodes_on(cluster, hosts):
     cluster.wait_for(lambda status: [n["host"] for n in status["nodes"] if n["state"] == "up"] == hosts)
 
 
-def try_ingest(cluster, tmp_path, refusal):
-    """The first reply that is an acknowledgement or that `refusal`. Nodes may yet lose their leases, and join again."""
-    np.save(tmp_path / "points.npy", np.eye(30, dtype=np.float32))
-    replies = []
-
-    def has_verdict() -> bool:
-        replies.append(reply := cluster.kestrel("ingest", "d", tmp_path / "points.npy", check=False))
-        return not reply.returncode or refusal in reply.stderr
-
-    until(has_verdict)
-    return replies[-1]
+def restore_without(cluster, backup, host, without):
+    cluster.kestrel("etcd", "write-off", *without)
+    return cluster.kestrel("restore", backup, "--overwrite", "--name", host, "--without", *without)
 
 
-def assert_that_a_restore_does_not_begin(cluster, backup, tmp_path):
-    """It is made on `NEW`, without `OLD`."""
-    cluster.kestrel("restore", backup, "--name", NEW[0], "--without", *OLD)
-    wait_for_nodes_on(cluster, NEW)
-    assert try_ingest(cluster, tmp_path, TOO_FEW).returncode == 7
+def assert_that_a_restore_is_refused(cluster, backup, host, without, named=()):
+    """It asks for a write-off of the `named` hosts, which by default are all that it would go `without`."""
+    disk = EtcdDisk(cluster.config, host)
+    generation = disk.report().generation
+    reply = cluster.kestrel(
+        "restore", backup, "--overwrite", "--name", host, "--without", *without, check=False
+    )
+    assert reply.returncode == 7 and f"`kestrel etcd write-off {' '.join(named or without)}`" in reply.stderr
+    assert disk.report().generation == generation
 
 
-def wake_members_that_were_only_cut_off(cluster, tmp_path):
-    """The restored catalog's hosts are then out of reach, and commands come from a client that never saw it."""
-    others = [host for host in cluster.config.hosts if host not in OLD]
-    catalog = connect(cluster.config, patience=120)
-    for host in others:  # For a moment, so that the old members' side has all of this batch.
-        catalog.put(keys.draining(cluster.config.nodes_on(host)[0].name), {})
-    ingest(cluster, "saved", 200)
-    catalog.delete(keys.DRAINING, prefix=True)
-    wait_until_none_is_written_off(cluster)
-    cluster.kestrel("backup", tmp_path / "backup")
-    with paused(cluster, OLD):
-        cluster.kestrel("restore", tmp_path / "backup", "--name", NEW[0], "--without", *OLD)
-        cluster.wait_for(lambda status: sum(node["state"] == "up" for node in status["nodes"]) == len(others))
-        ingest(cluster, "after", 100)
-        take_away(cluster, *others)
-    cluster.env["XDG_STATE_HOME"] = str(tmp_path / "newcomer")
-
-
-def ingest_on_members_that_were_only_cut_off(cluster, tmp_path, after_leases=True):
-    wake_members_that_were_only_cut_off(cluster, tmp_path)
-    if after_leases:
-        wait_for_nodes_on(cluster, OLD)
-    return try_ingest(cluster, tmp_path, OUT_OF_REACH)
-
-
-def test_old_members_that_were_cut_off_from_most_hosts_acknowledge_nothing(start_cluster, tmp_path):
-    cluster = start_cluster(7, lease_seconds=4, stall_seconds=10)
-    assert ingest_on_members_that_were_only_cut_off(cluster, tmp_path).returncode == 7
-
-    def refuses_to_commit() -> bool:
-        reply = cluster.kestrel("run", "d", "--job", "night", "--k", 2, check=False)
-        assert reply.returncode
-        return OUT_OF_REACH in reply.stderr
-
-    until(refuses_to_commit)
-
-
-@pytest.mark.parametrize(("lease_seconds", "after_leases"), [(4, True), (600, False)])
-def test_old_members_that_were_cut_off_with_most_hosts_acknowledge_nothing(
-    start_cluster, tmp_path, lease_seconds, after_leases
+@pytest.mark.parametrize(("hosts", "dead"), [(4, "host3"), (5, "host0")])
+def test_after_a_power_cut_that_one_host_does_not_survive_it_is_enough_to_vouch(
+    start_cluster, tmp_path, hosts, dead
 ):
-    cluster = start_cluster(5, lease_seconds=lease_seconds)
-    assert ingest_on_members_that_were_only_cut_off(cluster, tmp_path, after_leases).returncode == 7
+    cluster = start_cluster(hosts, lease_seconds=4)
+    others = [host for host in cluster.config.hosts if host != dead]
+    ingest(cluster, "first", 0)
+    cluster.kestrel("run", "d", "--job", "night", "--k", 2)
+    crash(cluster, *cluster.config.hosts)
+    take_away(cluster, dead)
+    start_hosts(cluster, *others)
+    wait_until_waiting(cluster, others, dead)
+    cluster.kestrel("etcd", "vouch", *(host for host in OLD if host != dead))
+    wait_for_nodes_on(cluster, others)
+    cluster.kestrel("export", "night", tmp_path / "out")
+    ingest(cluster, "second", 100)
 
 
-def test_of_seven_hosts_the_five_go_on_and_a_catalog_restored_on_the_other_two_does_not_begin(
-    start_cluster, tmp_path
-):
-    cluster, most = start_and_back_up(start_cluster, 7, tmp_path), [*OLD, "host5", "host6"]
-    with paused(cluster, most):
-        assert_that_a_restore_does_not_begin(cluster, tmp_path / "backup", tmp_path)
-        take_away(cluster, *NEW)
-    cluster.env["XDG_STATE_HOME"] = str(tmp_path / "newcomer")
-    wait_for_nodes_on(cluster, most)
-    assert try_ingest(cluster, tmp_path, OUT_OF_REACH).returncode == 0
-
-
-def test_control_hosts_can_be_lost_one_after_another_and_a_restore_on_them_then_needs_a_persons_word(
-    start_cluster, tmp_path
-):
+def test_vouching_outlives_no_restart(start_cluster, tmp_path):
+    """The word was true when it was given, and so was the write-off. host3 has since forgotten the restore."""
     cluster = start_and_back_up(start_cluster, 5, tmp_path)
-    lose_in_turn(cluster)
-    wait_for_nodes_on(cluster, OLD)
-    assert try_ingest(cluster, tmp_path, OUT_OF_REACH).returncode == 0
-
     crash(cluster, *OLD)
-    bring_back(cluster, *NEW)
-    until(lambda: len(ask_hosts(cluster.config, NEW)) == 2)
-    assert_that_a_restore_does_not_begin(cluster, tmp_path / "backup", tmp_path)
-    assert cluster.kestrel("etcd", "write-off", *OLD, "host4", check=False).returncode == 4
-    cluster.kestrel("etcd", "write-off", *OLD)
-    assert try_ingest(cluster, tmp_path, TOO_FEW).returncode == 0
+    for host in OLD:  # One at a time, so that none can start on the word.
+        start_hosts(cluster, host)
+        wait_until_waiting(cluster, [host], "may hold its newest data")
+        cluster.kestrel("etcd", "vouch", host)
+        assert ask_hosts(cluster.config, [host], exact=True)[host].is_trusted
+        crash(cluster, host)
+    restore_without(cluster, tmp_path / "backup", NEW[0], OLD)
+    take_away(cluster, *NEW)
+    cluster.env["XDG_STATE_HOME"] = str(tmp_path / "newcomer")
+    cluster.wipe("node3")
+    start_hosts(cluster, *OLD, "host3")
+    wait_until_waiting(cluster, [*OLD, "host3"], "kestrel etcd vouch")
+    assert cluster.kestrel("batches", "d", check=False).returncode == 7
+    reports = ask_hosts(cluster.config, OLD, exact=True)
+    assert [report.is_trusted or report.is_running for report in reports.values()] == [False] * 3
 
 
 def test_a_cold_start_waits_again_for_a_host_whose_drain_was_undone(start_cluster):
@@ -308,13 +245,10 @@ def test_a_cold_start_waits_again_for_a_host_whose_drain_was_undone(start_cluste
 
 def test_a_drain_that_is_undone_while_it_waits_for_the_hosts_does_not_succeed(start_cluster):
     cluster = start_cluster(4, lease_seconds=600)
-    wait_until_none_is_written_off(cluster)
-    unwritable = NoteFile(cluster.config, "host1").path
-    with paused(cluster, ["host1"]):
-        unwritable.unlink()
-        unwritable.mkdir()
+    unwritable = RetiredHosts(cluster.config, "host1").path
+    unwritable.mkdir()
     drain = cluster.popen("drain", "node3")
-    until(lambda: "host3" in NoteFile(cluster.config, "host0").read().retired)
+    until(lambda: "host3" in RetiredHosts(cluster.config, "host0").read())
     cluster.kestrel("drain", "node3", "--undo")
     _, said = drain.communicate()
     assert drain.returncode == 4 and "undone meanwhile" in said
@@ -327,7 +261,7 @@ def test_a_catalog_that_was_restored_on_one_host_of_three_answers_once_it_has_a_
     ingest(cluster, "saved", 0)
     cluster.kestrel("backup", tmp_path / "backup")
     crash(cluster, "host1", "host2")
-    cluster.kestrel("restore", tmp_path / "backup", "--without", "host1", "host2")
+    restore_without(cluster, tmp_path / "backup", "host0", OLD[1:])
     commands = [("drop", "d", "saved"), ("batches", "d", "--cluster", cluster.dir / "read-only")]
     for child in [cluster.popen(*command) for command in commands]:
         assert "only one member" in child.communicate()[1] and child.returncode == 7

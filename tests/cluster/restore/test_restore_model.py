@@ -7,9 +7,8 @@ functions of `kestrel.cluster.etcd.cold_start`. The model supplies the world aro
 - A pause or a partition is not a state. At each of its steps, a host hears from any subset of those that are on.
 - A catalog acknowledges whenever two of its voters run, which is the most that etcd and the nodes would allow.
 - The operator restores at any moment, on any host, and names in `--without` the hosts that are off.
-  They may return at once from the first restore. During a second they stay off, as docs/recovery.md demands.
-- Spare hosts may be retired. A catalog that is then restored with no pair of other hosts is held until the hosts that it
-  left out have given up the old one. If none is retired, none is held: a cold start must be safe without that rule.
+  They are written off where that is needed, and yet may return at once from the first restore. During a second they stay off, as docs/recovery.md demands.
+- Spare hosts may be retired. The operator then restores only where two hosts that are not retired take part.
 - Logs all end at the same place: `test_quorum.py` varies those. States that differ only in names count as one.
 """
 
@@ -22,7 +21,6 @@ from typing import NamedTuple
 import pytest
 from kestrel.cluster.etcd import cold_start, fence
 from kestrel.cluster.etcd.cold_start import Report
-from kestrel.cluster.restore import exclusion
 
 FOUNDED = 1
 
@@ -52,8 +50,6 @@ class World(NamedTuple):
     #: The generations that have had a second voter, so that one is no longer a quorum.
     grown: frozenset[int] = frozenset([FOUNDED])
     spoiled_disks: int = 0
-    #: The restored generations that may not acknowledge yet.
-    held: frozenset[int] = frozenset()
 
     @property
     def names(self) -> str:
@@ -69,7 +65,7 @@ class World(NamedTuple):
         return self._replace(hosts=tuple(hosts))
 
     def serving(self) -> set[int]:
-        """The generations that have a quorum of two, and so acknowledge unless they are held."""
+        """The generations that have a quorum of two, and so acknowledge."""
         running = [host.generation for host in self.hosts if host.is_running]
         return {generation for generation in running if running.count(generation) >= 2}
 
@@ -84,7 +80,9 @@ def reports_of(world: World) -> dict[str, Report]:
         plain = Report(
             host.generation, members, bool(host.generation), (1, 1), host.is_running, host.is_trusted
         )
-        full = plain._replace(seen=host.seen, without=without if host.is_unstarted else None)
+        full = plain._replace(
+            seen=host.seen, retired=world.retired, without=without if host.is_unstarted else None
+        )
         return cold_start.as_reported(full, host.generation if host.was_off_with_unstarted else 0)
 
     return {name: report(host) for name, host in named if host.is_on}
@@ -93,7 +91,6 @@ def reports_of(world: World) -> dict[str, Report]:
 @cache
 def step(
     names: str,
-    retired: tuple,
     world_grown: frozenset,
     me: str,
     host: Host,
@@ -113,7 +110,7 @@ def step(
     )
     if (has_quorum or can_refill) and latest in host.member_of:
         return host._replace(generation=latest, is_running=True)
-    if not has_quorum and me in cold_start.starters(reports, names, retired)[0]:
+    if not has_quorum and me in cold_start.starters(reports, names)[0]:
         is_trusted = host.is_trusted or host.is_unstarted
         return host._replace(
             is_running=True, is_trusted=is_trusted, is_unstarted=False, was_off_with_unstarted=False
@@ -143,15 +140,17 @@ def events(world: World, restores: int, spoiled_disks: int) -> Iterator[tuple[st
         others = [item for item in reports.items() if item[0] != me]
         subsets = (each for size in range(len(others) + 1) for each in itertools.combinations(others, size))
         for after in {
-            step(world.names, world.retired, world.grown, me, host, ((me, reports[me]), *heard))
-            for heard in subsets
+            step(world.names, world.grown, me, host, ((me, reports[me]), *heard)) for heard in subsets
         } - {host}:
             yield "step", world.with_host(index, **after._asdict())
-        off = [name for name in world.names if name not in reports]
-        if world.latest < FOUNDED + restores and not exclusion.better_founder(
-            me, reports, off, world.retired
-        ):
+        if world.latest < FOUNDED + restores and may_restore(me, reports, world.retired):
             yield "restore", restore(world, index, reports)
+
+
+def may_restore(me: str, reports: dict[str, Report], retired: tuple) -> bool:
+    if not retired or len(reports) >= 4:
+        return True
+    return len(reports.keys() - retired) >= 2 and not cold_start.better_founder(me, list(reports), retired)
 
 
 def restore(world: World, index: int, reports: dict[str, Report]) -> World:
@@ -167,31 +166,23 @@ def restore(world: World, index: int, reports: dict[str, Report]) -> World:
     )
     founder = Host(hosts[index].member_of, hosts[index].left_out_of, new, is_unstarted=True, seen=new)
     founder = founder._replace(is_retired=hosts[index].is_retired)
-    has_pair = exclusion.has_pair(reports, {name: [name] for name in world.retired})
-    is_held = world.retired and exclusion.could_run_a_catalog(without) and not has_pair
-    held = world.held | {new} if is_held else world.held
-    return world._replace(hosts=hosts, latest=new, held=held).with_host(index, **founder._asdict())
+    return world._replace(hosts=hosts, latest=new).with_host(index, **founder._asdict())
 
 
 def settled(world: World) -> World:
     """After every catalog that can has served. Drops what no longer matters, so that equal worlds compare equal."""
     serving = world.serving()
     unstarted = {host.generation for host in world.hosts if host.is_unstarted}
-    held = frozenset(
-        new
-        for new in world.held
-        if any(new in h.left_out_of and (h.seen < new or 0 < h.generation < new) for h in world.hosts)
-    )
     hosts = (
         host._replace(
             is_trusted=host.is_trusted or (host.is_running and host.generation in serving),
-            left_out_of=tuple(each for each in host.left_out_of if each in unstarted | held),
+            left_out_of=tuple(each for each in host.left_out_of if each in unstarted),
         )
         for host in world.hosts
     )
-    newest = max([world.acknowledged, *(serving - held)])
+    newest = max([world.acknowledged, *serving])
     grown = world.grown | serving
-    return world._replace(hosts=tuple(sorted(hosts)), acknowledged=newest, grown=grown, held=held)
+    return world._replace(hosts=tuple(sorted(hosts)), acknowledged=newest, grown=grown)
 
 
 def explore(
@@ -207,7 +198,7 @@ def explore(
         for event, outcome in events(before := queue.popleft(), restores, spoiled_disks):
             if (world := settled(outcome)) not in causes:
                 causes[world] = before, event
-                if any(generation < world.acknowledged for generation in world.serving() - world.held):
+                if any(generation < world.acknowledged for generation in world.serving()):
                     return story_of(world, causes), set(causes)
                 assert all(fence.admits(h.seen, h.generation) for h in world.hosts if h.is_running), world
                 queue.append(world)
@@ -241,13 +232,8 @@ def test_a_cold_start_need_not_hear_from_retired_hosts(retired, spoiled_disks):
 
 
 def test_the_model_finds_a_restore_on_a_retired_host(monkeypatch):
-    monkeypatch.setattr(exclusion, "better_founder", lambda *_: None)
+    monkeypatch.setattr(cold_start, "better_founder", lambda *_: None)
     assert explore(hosts=5, restores=1, spoiled_disks=0, retired=1)[0]
-
-
-def test_the_model_finds_a_restored_catalog_that_counts_on_retired_hosts(monkeypatch):
-    monkeypatch.setattr(exclusion, "has_pair", lambda *_: True)
-    assert explore(hosts=5, restores=1, spoiled_disks=0, retired=2)[0]
 
 
 def test_the_model_finds_old_members_that_start_without_hearing_from_every_host(monkeypatch):

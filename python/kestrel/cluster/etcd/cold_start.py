@@ -40,12 +40,16 @@ class Report(NamedTuple):
     seen: int = 0
     #: Set only on a restored catalog that has not started yet: the hosts that the operator said were off.
     without: Sequence[str] | None = None
-    #: Its disk may have forgotten a restore, and it has not caught up yet. Set only on request. See `exclusion`.
-    is_unsure: bool = False
+    #: The hosts that an operator has written off, and that have not answered since. See `write_offs`.
+    written_off: Sequence[str] = ()
     #: Why etcd last failed to start here, in its own words if it had any. Empty once it serves.
     failure: str = ""
     #: Its disk is too full for a new member.
     lacks_room: bool = False
+    #: The hosts that its disk has as retired. See `retirement`.
+    retired: Sequence[str] = ()
+    #: The control hosts of the cluster file that its supervisor read.
+    hosts: Sequence[str] = ()
 
 
 def latest_generation(reports: dict[str, Report]) -> int:
@@ -91,6 +95,11 @@ def successors(
     return sorted(able, key=earlier_in_rack.__getitem__)[:VOTERS]
 
 
+def better_founder(host: str, able: Sequence[str], retired: Collection[str]) -> str | None:
+    """Which of the `able` hosts to restore on instead, if `host` is retired: members that return would not ask it."""
+    return next((name for name in able if name not in retired), None) if host in retired else None
+
+
 def newest(reports: dict[str, Report]) -> Report:
     """The report with the furthest log, whose list of members is the latest."""
     return max(reports.values(), key=lambda report: (report.generation, *report.position))
@@ -104,12 +113,10 @@ def voters(reports: dict[str, Report]) -> list[str]:
     return [host for host in ranked if host in latest.members]
 
 
-def starters(
-    reports: dict[str, Report], hosts: Sequence[str], retired: Collection[str] = ()
-) -> tuple[set[str], str]:
+def starters(reports: dict[str, Report], hosts: Sequence[str]) -> tuple[set[str], str]:
     """Who may start, given the reports of those control `hosts` that answered, and what the others wait for.
 
-    A `retired` host is not waited for. No restored catalog can begin unless others take part, which are.
+    A host that all of them have as retired is not waited for.
     """
     if all(report.is_blank for report in reports.values()):
         return set(), "no host that answers has seen it: if the cluster is new, run `kestrel etcd found` once"
@@ -118,6 +125,7 @@ def starters(
     if reports[ranked[0]].without is not None:
         return _first_start(ranked[0], reports, hosts)
     allowed, reason = _furthest(ranked, reports)
+    retired = {*hosts}.intersection(*(report.retired for report in reports.values()))
     silent = [host for host in hosts if host not in reports and host not in retired]
     if allowed and silent and not _cannot_be_replaced(ranked, reports):
         return set(), (

@@ -25,8 +25,6 @@ log = logging.getLogger(__name__)
 #: Where a host supervisor serves its `Report`.
 PATH = "/etcd-report"
 NOTE = "kestrel.json"
-#: The body of a request that asks also whether the host is sure.
-ARE_YOU_SURE = "sure"
 #: How much of a database is searched for the id of its cluster, which starts every key.
 _SEARCHED_BYTES = 4 << 20
 
@@ -118,13 +116,11 @@ def _clusters_in(database: Path, _version: int) -> frozenset[str]:
     return frozenset()
 
 
-def ask_host(
-    config: Config, name: str, body: str = "", calls: web.Calls | None = None, timeout_min: float = 0
-) -> Report | None:
+def ask_host(config: Config, name: str, body: str = "") -> Report | None:
     """That host's report, if it answers."""
     host = config.hosts[name]
     with contextlib.suppress(KestrelError):
-        values = json.loads(web.ask(config, host, PATH, body, max(web.FETCH_SECONDS, timeout_min), calls))
+        values = json.loads(web.ask(config, host, PATH, body))
         return Report(*values[: len(Report._fields)])  # A later release may have added some.
 
 

@@ -9,7 +9,6 @@ from __future__ import annotations
 
 import contextlib
 import os
-import threading
 from collections.abc import Collection, Iterator, Sequence
 from pathlib import Path
 
@@ -46,9 +45,6 @@ class Fence:
     def __init__(self, cluster_id: str, folders: Sequence[Path], must_persist: bool = True) -> None:
         self._signature = _signature(cluster_id)
         self.folders, self._must_persist, self._seen = folders, must_persist, 0
-        #: The most that the disk has shown to this process, and whether that has caught up. See `is_sure`.
-        self._highest, self._has_caught_up = 0, False
-        self._lock = threading.Lock()
 
     @staticmethod
     def of_host(config: Config, host: str, nodes: Sequence[str] = ()) -> Fence:
@@ -72,25 +68,7 @@ class Fence:
             if not self._is_foreign(marker)
             and (empty_in is None or marker.parent in empty_in or not _is_empty(marker))
         ]
-        seen = max([self._seen, *numbers])
-        if empty_in is None:
-            with self._lock:
-                self._highest = max(self._highest, seen)
-        return seen
-
-    def is_sure(self, seen: int) -> bool:
-        """Whether `seen`, which was just read, leaves out no restore in which this host took part. See `exclusion`."""
-        return self._has_caught_up and seen >= self._highest
-
-    def mark_caught_up(self) -> None:
-        """Whatever the disk may have forgotten until now no longer matters."""
-        seen = self.seen()
-        with self._lock:
-            self._highest, self._has_caught_up = seen, True
-
-    def trust_the_start(self) -> None:
-        """The disk had forgotten nothing when this process started. What it has lost since still matters."""
-        self._has_caught_up = True
+        return max([self._seen, *numbers])
 
     def _markers(self) -> Iterator[tuple[Path, int]]:
         for folder in self.folders:

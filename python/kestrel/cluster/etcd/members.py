@@ -12,10 +12,12 @@ from urllib.request import HTTPSHandler, ProxyHandler, build_opener
 from kestrel.cluster import web
 from kestrel.cluster.config import Config
 from kestrel.cluster.errors import ConfigError, Rejected
+from kestrel.cluster.etcd import write_offs
 from kestrel.cluster.etcd.client import Etcd, Modified, Put
 from kestrel.cluster.etcd.cold_start import VOTERS
 from kestrel.cluster.etcd.connection import connect, connect_to
 from kestrel.cluster.etcd.disk import ask_hosts
+from kestrel.cluster.etcd.fence import RESTORED
 from kestrel.cluster.etcd.version import Version
 from kestrel.cluster.processes import ProcessRegistry
 from kestrel.errors import InputError, UnavailableError
@@ -23,7 +25,7 @@ from kestrel.errors import InputError, UnavailableError
 #: The catalog's `generation`, the `hosts` that are to be members, and the old and the new host of the last `move`.
 #: Only an operator's command writes it.
 DESIRED_MEMBERS = "etcd/roster"  # The key keeps the name that existing catalogs have.
-#: For each host, an index that its log has reached. A disk that has less is an old one.
+#: For each host that has voted in this generation, an index that its log has reached. A disk that has less is an old one.
 REACHED = "etcd/reached/"
 #: Where a host supervisor serves `known_hosts`.
 KNOWN_HOSTS_PATH = "/known-hosts"
@@ -111,6 +113,19 @@ def require_known(config: Config, new: Iterable[str]) -> None:
         )
 
 
+def hindrance_to_a_second_voter(config: Config, etcd: Etcd) -> str:
+    """Empty, unless a restored catalog has one voter and too many control hosts are silent. `config` must have them all.
+
+    A later restore may have gone without that one host, and the second's disk may have forgotten it.
+    """
+    voters = sum(not member.is_learner for member in members(config, etcd).values())
+    if voters >= write_offs.VOTERS_MIN or not etcd.list(RESTORED, fast=True):
+        return ""
+    reports = ask_hosts(config)
+    needed = write_offs.still_needed({host.name for host in config.control_hosts} - reports.keys(), reports)
+    return write_offs.remedy(needed) if needed else ""
+
+
 def replace(config: Config, old: str | None, new: str) -> None:
     """Removes the member on `old`, if any, and returns once `new` votes. Safe to repeat, even with another `new`.
 
@@ -136,6 +151,8 @@ def replace(config: Config, old: str | None, new: str) -> None:
     if unwell := unwell + [new] * (not ask_hosts(config, [new])):
         raise UnavailableError(f"{' and '.join(unwell)} must be up and well first; nothing was changed")
     require_known(config, [new])
+    if hindrance := hindrance_to_a_second_voter(config, etcd):
+        raise UnavailableError(f"nothing was changed, since {hindrance}")
     write = Put(DESIRED_MEMBERS, desired.value | {"hosts": sorted([*staying, new]), "move": [old, new]})
     if not etcd.txn([Modified(DESIRED_MEMBERS, desired.modified)], [write]).succeeded:
         raise UnavailableError("somebody else has just changed etcd's members: see `kestrel status`")

@@ -14,11 +14,12 @@ import time
 from collections.abc import Iterable
 
 from kestrel import _native
+from kestrel.cluster import membership, topology
 from kestrel.cluster.errors import ConfigError, Rejected
 from kestrel.cluster.etcd import Etcd, cold_start, diagnosis
 from kestrel.cluster.etcd.cold_start import Report
 from kestrel.cluster.etcd.connection import connect_to
-from kestrel.cluster.etcd.disk import ARE_YOU_SURE, EtcdDisk, ask_hosts
+from kestrel.cluster.etcd.disk import EtcdDisk, ask_hosts
 from kestrel.cluster.etcd.log import member_id
 from kestrel.cluster.etcd.members import (
     DESIRED_MEMBERS,
@@ -26,14 +27,15 @@ from kestrel.cluster.etcd.members import (
     EtcdMember,
     cluster_version,
     has_leader,
+    hindrance_to_a_second_voter,
     members,
     members_known_to,
 )
+from kestrel.cluster.etcd.retirement import RetiredHosts
 from kestrel.cluster.etcd.server import SERVER_ENV, favour, server_command, server_flags, server_version
 from kestrel.cluster.etcd.stall import Stall
 from kestrel.cluster.etcd.vouching import Word
 from kestrel.cluster.processes import ProcessRegistry
-from kestrel.cluster.restore import write_offs
 from kestrel.core.system import Process
 from kestrel.errors import UnavailableError
 
@@ -49,7 +51,7 @@ _RESUME_PAUSE_SECONDS_MAX, _JOIN_PAUSE_SECONDS_MAX = 16, 1024
 
 
 class EtcdSupervisor:
-    """Call `step` and `watch` again and again, on a thread each, for as long as the host runs."""
+    """Call `step`, `watch` and `note_retired` again and again, on a thread each, for as long as the host runs."""
 
     def __init__(self, registry: ProcessRegistry, stop: threading.Event) -> None:
         self._registry, self._config, self._me, self._stop = (
@@ -63,14 +65,16 @@ class EtcdSupervisor:
             self._disk.report().is_blank
         ):  # Any other host stays up, for its nodes and for those who wait to hear it.
             server_flags(self._config)
-        #: Shared with whoever else in this process must know whether it has caught up.
-        self.fence = self._disk.fence
+        self._retired = RetiredHosts(self._config, self._me)
+        #: When each host was written off, until it answers again.
+        self._written_off: dict[str, float] = {}
         #: The newest restore on these disks that is known to be this cluster's. See `host.markers`.
         self._settled = self._disk.fence.seen()
         self._hosts = [host.name for host in self._config.control_hosts]
         self._other_hosts = [host for host in self._hosts if host != self._me]
         self._own = connect_to(self._config, [self._me], 0)
         self._others = connect_to(self._config, self._other_hosts or [self._me], 0, self._disk.fence)
+        self._catalog = connect_to(self._config, self._hosts, 1, self._disk.fence)
         #: What the disk held when this host came up, and so what may have been replaced while it was off.
         self._generation_at_start = self._report().generation
         #: The index of the log that the member was last seen to have applied. 0 until it has served, or is vouched for.
@@ -97,7 +101,7 @@ class EtcdSupervisor:
 
     def answer(self, body: bytes) -> str:
         """This host's `Report`, in JSON."""
-        report, is_asked = self._report(exact=body == b"exact"), body.decode() == ARE_YOU_SURE
+        report = self._report(exact=body == b"exact")
         report = report._replace(
             is_running=self._registry.find("etcd") is not None,
             is_trusted=0 < self._reached <= report.position[1],
@@ -105,29 +109,43 @@ class EtcdSupervisor:
             waiting=self._waiting,
             failure=self._failure,
             lacks_room=diagnosis.lacks_room(self._disk),
-            is_unsure=is_asked and not self.fence.is_sure(report.seen),
+            written_off=sorted(self._written_off),
+            retired=self._retired.read(),
+            hosts=self._hosts,
         )
         return json.dumps(cold_start.as_reported(report, self._generation_at_start))
 
     def take_word(self, body: bytes) -> str:
-        """An operator says that there was no restore until now, so this host has had none to forget.
-
-        A disk that is vouched for counts as one that has been watched: for as long as its log does not shrink.
-        """
+        """A disk that is vouched for counts as one that has been watched: for as long as its log does not shrink."""
         word = Word(*json.loads(body))
-        self.fence.advance(word.seen)
-        self.fence.trust_the_start()
+        self._disk.fence.advance(word.seen)
         if self._me in word.hosts and not self._has_served:
             log.warning("an operator has vouched for this member's disk")
             self._reached = self._report(exact=True).position[1]
         return ""
+
+    def take_write_off(self, body: bytes) -> str:
+        """Holds an operator's word that no catalog runs on the hosts which `body` lists."""
+        log.warning("an operator has written off %s", ", ".join(hosts := json.loads(body)))
+        self._written_off.update(dict.fromkeys(hosts, time.monotonic()))
+        return ""
+
+    def note_retired(self) -> None:
+        """Does nothing while there is no catalog, or the disk fails. Others say so in the log."""
+        with contextlib.suppress(UnavailableError, Rejected, OSError):
+            marks = self._catalog.list(membership.DRAINING, fast=True)
+            self._retired.update({mark.key.removeprefix(membership.DRAINING) for mark in marks})
 
     def watch(self) -> None:
         """Stops a member that a restore has superseded or that leads in vain, and records how far a current one has come."""
         self._watches_waited = self._watches_waited + 1 if self._waiting else 0
         if self._watches_waited % 30 == 4:  # Once it is more than an election, and then each minute.
             log.warning("etcd has no quorum: %s", self._waiting)
-        own, latest = self._compare(ask_hosts(self._config))
+        asked_at, reports = time.monotonic(), ask_hosts(self._config)
+        for host in reports:  # An answer may have come before the word, while a silent host was waited for.
+            if self._written_off.get(host, asked_at) < asked_at:
+                del self._written_off[host]
+        own, latest = self._compare(reports)
         if self._disk.incoming.exists() or cold_start.is_superseded(own, latest):
             self._registry.kill("etcd")
             self._retry_at = 0.0
@@ -180,14 +198,10 @@ class EtcdSupervisor:
         with contextlib.suppress(OSError):  # A failing disk must not keep a superseded member running.
             self._disk.fence.advance(max((report.seen for report in reports.values()), default=0))
         own = self._report()
-        latest = cold_start.latest_generation(reports | {self._me: own})
-        if any(r.without is not None and r.generation == latest == own.seen for r in reports.values()):
-            self.fence.mark_caught_up()  # The newest catalog has yet to start, so this process sees all of it.
-        return own, latest
+        return own, cold_start.latest_generation(reports | {self._me: own})
 
     def _start_without_quorum(self, reports: dict[str, Report]) -> None:
-        retired = write_offs.retired_by_all(self._config, reports) if len(reports) < len(self._hosts) else ()
-        allowed, reason = cold_start.starters(reports, self._hosts, retired)
+        allowed, reason = cold_start.starters(reports, self._hosts)
         if self._me in allowed:
             if (own := self._report()).without is not None:
                 self._disk.save(own._replace(without=None))
@@ -332,9 +346,17 @@ class EtcdSupervisor:
             noted = [h for h, r in ask_hosts(self._config, current).items() if self._me in r.members]
             if len(noted) < len(current):
                 return
+            self._waiting = hindrance_to_a_second_voter(topology.whole(self._config, etcd), etcd)
+            if self._waiting:
+                return
             etcd.call(etcd.client.promote, mine.id)  # etcd refuses until the learner has caught up.
+        had_served = self._has_served
         if report.is_voter and (status := etcd.client.status(1.0)):
             self._reached, self._has_served, self._failure = status[2], True, ""
         hosts = sorted({*current, *desired["hosts"]})
         if (hosts, True) != (report.members, report.is_voter):
             self._disk.save(Report(report.generation, hosts, is_voter=True))
+        if (
+            self._has_served and not had_served
+        ):  # Sooner than `watch` would, since `restore.gate` waits for it.
+            etcd.put(REACHED + self._me, self._reached)

@@ -22,7 +22,7 @@ from collections.abc import Iterable
 from kestrel.cluster import web
 from kestrel.cluster.config import Config, Host
 from kestrel.cluster.errors import ConfigError
-from kestrel.cluster.etcd import connect, corruption, gateway, vouching
+from kestrel.cluster.etcd import connect, corruption, gateway, vouching, write_offs
 from kestrel.cluster.etcd import disk as etcd_disk
 from kestrel.cluster.etcd import members as etcd_members
 from kestrel.cluster.etcd.compaction import Compactor
@@ -33,8 +33,7 @@ from kestrel.cluster.host.etcd_supervisor import EtcdSupervisor
 from kestrel.cluster.host.ray_host import RayHost
 from kestrel.cluster.names import last_address
 from kestrel.cluster.processes import ProcessRegistry, log_to_stderr
-from kestrel.cluster.restore import census, enrolment, write_offs
-from kestrel.cluster.restore.roll_call import RollCall
+from kestrel.cluster.restore import enrolment
 from kestrel.core.background import keep_running, stop_on_signals
 from kestrel.core.system import Process, allow_many_connections
 from kestrel.errors import ConflictError
@@ -147,24 +146,21 @@ class HostSupervisor:
             if member:
                 routes[etcd_disk.PATH] = member.answer
                 routes[vouching.PATH] = member.take_word
+                routes[write_offs.PATH] = member.take_write_off
                 routes[gateway.MEMBER_PATH] = lambda body: gateway.answer_from_member(
                     self._config, lambda host: connect_to(self._config, [host], 0), body
                 )
                 routes[corruption.FILL_PATH] = lambda body: corruption.answer(registry, body)
                 routes[etcd_members.KNOWN_HOSTS_PATH] = lambda _: etcd_members.known_hosts(registry)
-                routes[census.RELAY_PATH] = lambda body: census.relay(self._config, catalog, body)
                 routes[enrolment.PATH] = lambda _: json.dumps(
                     enrolment.remembered(self._config, registry.host.name).encode()
                 )
-            if member and write_offs.are_kept(self._config):
-                roll_call = RollCall(self._config, registry.host.name, member.fence)
-                routes[write_offs.PATH] = roll_call.answer
-                keep_running("roll call", roll_call.step, stop, pause=0.5 * scale)
             address = registry.host.ip, registry.host.port
-            web.serve(registry, "supervisor", address, routes, privileged=[vouching.PATH])
+            web.serve(registry, "supervisor", address, routes, privileged=[vouching.PATH, write_offs.PATH])
             if member:
                 keep_running("etcd", member.step, stop)
                 keep_running("etcd watch", member.watch, stop, pause=2 * scale)
+                keep_running("retired hosts", member.note_retired, stop, pause=scale)
                 keep_running("etcd check", corruption.CorruptionCheck(registry).step, stop, pause=2)
             else:
                 compactor = Compactor(self._config, catalog)

@@ -11,12 +11,10 @@ from kestrel.cluster.catalog import catalog, keys
 from kestrel.cluster.catalog.manifest import DurableFile, Result
 from kestrel.cluster.catalog.records import COMMITTED, Job
 from kestrel.cluster.context import Context
-from kestrel.cluster.errors import Outage
 from kestrel.cluster.etcd import Clause
 from kestrel.cluster.jobs.progress import outline
 from kestrel.cluster.membership import NODES_ASKED_AT_ONCE
 from kestrel.cluster.repair.health import silent_members
-from kestrel.cluster.restore import gate
 from kestrel.core.parallel import in_parallel
 from kestrel.runtime.member import Member
 
@@ -41,14 +39,6 @@ _DETAILS = (
     "duplicate_groups",
     "repeats",
 )
-
-
-def wait_at_the_gate(context: Context) -> None:
-    """Holds a commit back while another catalog may be at work, and fails the job if that lasts."""
-    try:
-        gate.wait(context.config, context.etcd, context.config.settings.stall_seconds, context.stop)
-    except gate.MayBeReplaced as error:
-        raise Outage(str(error)) from None
 
 
 def have_vanished(

@@ -23,7 +23,7 @@ from kestrel.cluster.errors import Garbled
 from kestrel.cluster.etcd import Clause, Entry, Get, Leadership, Modified, Put, request_bytes_max
 from kestrel.cluster.jobs import disk_room, question, replacement, resumption, sizing, staffing
 from kestrel.cluster.jobs.client import queue_writes
-from kestrel.cluster.jobs.commit import commit_writes, have_vanished, wait_at_the_gate
+from kestrel.cluster.jobs.commit import commit_writes, have_vanished
 from kestrel.cluster.jobs.early_check import EarlyCheck
 from kestrel.cluster.jobs.input_report import describe_input
 from kestrel.cluster.jobs.kept_copies import secure_kept_columns
@@ -366,7 +366,6 @@ class Execution:
         If a holder has left or restarted since, or the rule has changed, etcd refuses. If one has lost a file, it is
         not asked. The job is then still running, so the coordinator takes it up again, and makes the missing copies.
         """
-        wait_at_the_gate(self._context)
         owner = replacement.original(self._etcd, job) if job.replaces else job
         store = self._detector.store
         if not owner or (job.replaces and not replacement.is_needed(store, self._etcd, owner, job)):
@@ -401,8 +400,6 @@ class Execution:
         if keepers is None:
             return None
         holders_stay = list(map(is_unchanged, holders := holders | keepers))
-        # A catalog that begins after this finds the label, and so refuses the job's id.
-        wait_at_the_gate(self._context)
         conditions = self._guards(job) + catalog.is_open(job.folder) + holders_stay + rule_stays
         is_whole = not have_vanished(self._context, self._detector.store, job.folder, files, holders)
         _native.failpoint("commit.after_last_look")

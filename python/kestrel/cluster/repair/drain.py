@@ -11,11 +11,11 @@ from kestrel.cluster.catalog.manifest import DurableFile
 from kestrel.cluster.config import Config
 from kestrel.cluster.copy_check import CopyCheck
 from kestrel.cluster.errors import Unknown
-from kestrel.cluster.etcd import Delete, Entry, Etcd, Get, Modified, Put, Unchanged
+from kestrel.cluster.etcd import Delete, Entry, Etcd, Get, Modified, Put, Unchanged, retirement
 from kestrel.cluster.membership import NODES_ASKED_AT_ONCE, present
 from kestrel.cluster.redundancy import Redundancy
 from kestrel.cluster.repair import health, inventory, notice
-from kestrel.cluster.restore import orphans, write_offs
+from kestrel.cluster.restore import orphans
 from kestrel.core.parallel import in_parallel
 from kestrel.errors import ConflictError, UnavailableError
 from kestrel.runtime.member import Member
@@ -164,10 +164,10 @@ def _mark(etcd: Etcd, node: str) -> tuple[Entry, set[str]]:
 
 
 def _wait_until_noted(config: Config, etcd: Etcd, host: str) -> None:
-    """Whether a control host is drained decides whether a cold start waits for it, and a restore counts on it."""
+    """Whether a control host is drained decides whether a cold start waits for it."""
     if config.host(host) in config.control_hosts:
         nodes = {node.name for node in config.nodes_on(host)}
-        write_offs.wait_until_noted(config, host, is_drained=lambda: nodes <= catalog.draining(etcd))
+        retirement.wait_until_noted(config, host, is_drained=lambda: nodes <= catalog.draining(etcd))
 
 
 def _check_not_undone(etcd: Etcd, node: str, mark: Entry) -> None:

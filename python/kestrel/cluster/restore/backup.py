@@ -15,7 +15,7 @@ from pathlib import Path
 
 from kestrel.cluster import topology
 from kestrel.cluster.catalog import generations, keys, records
-from kestrel.cluster.config import Config
+from kestrel.cluster.config import CONTROL_HOSTS, Config
 from kestrel.cluster.etcd import (
     Clause,
     Created,
@@ -29,18 +29,24 @@ from kestrel.cluster.etcd import (
     connect,
     connect_to,
     corruption,
+    write_offs,
 )
 from kestrel.cluster.etcd import members as etcd_members
-from kestrel.cluster.etcd.cold_start import is_superseded, latest_generation, successors
+from kestrel.cluster.etcd.cold_start import (
+    Report,
+    better_founder,
+    is_superseded,
+    latest_generation,
+    successors,
+)
 from kestrel.cluster.etcd.ctl import etcdctl
 from kestrel.cluster.etcd.disk import ask_hosts
 from kestrel.cluster.etcd.members import DESIRED_MEMBERS
 from kestrel.cluster.membership import every_node
 from kestrel.cluster.processes import ProcessRegistry
-from kestrel.cluster.restore import gate, write_offs
+from kestrel.cluster.restore import gate
 from kestrel.cluster.restore import generation as etcd_generation
 from kestrel.cluster.restore.enrolment import mark_unheard, remind
-from kestrel.cluster.restore.exclusion import better_founder
 from kestrel.cluster.restore.witness import Witness
 from kestrel.core.files import sync
 from kestrel.errors import ConflictError, InputError, NotFoundError, UnavailableError
@@ -132,8 +138,10 @@ def restore(config: Config, host: str, source: Path, without: Sequence[str], ove
         roster = Get(DESIRED_MEMBERS, keys_only=True)  # A garbled value would pass for no answer.
         if not overwrite and connect(config, patience=2).txn(then=[roster]).reads[0]:
             raise ConflictError("etcd is working, and may be newer: pass --overwrite to go back all the same")
-    retired = {name for note in write_offs.ask_notes(config, reports).values() for name in note.retired}
-    if other := better_founder(host, reports, without, retired):
+    off = [name for name in without if name not in reports]
+    retired = {name for report in reports.values() for name in report.retired}
+    able = [name for name in reports if name not in without]
+    if len(off) >= write_offs.VOTERS_MIN and (other := better_founder(host, able, retired)):
         raise InputError(
             f"{host} is drained, so the hosts that are off would not wait for it: restore on {other}"
         )
@@ -151,15 +159,15 @@ def restore(config: Config, host: str, source: Path, without: Sequence[str], ove
             member.signal(signal.SIGSTOP)
             stack.callback(member.signal, signal.SIGCONT)
         catalog = stack.enter_context(
-            etcd_generation.new_generation(registry, hosts, latest, *arguments, without=without)
+            etcd_generation.new_generation(registry, hosts, latest, *arguments, without=off)
         )
         if not catalog.get("identity"):
             raise InputError(f"{source} is not a backup of this cluster; nothing was changed")
+        remind(config, catalog, reports)
+        _require_write_offs(config, catalog, host, reports)
         catalog.txn(then=[generations.history(catalog)[-1].note()], idempotent=True)
         _end_what_was_running(catalog)
-        remind(config, catalog, reports)
         mark_unheard(catalog, every_node(config, catalog))
-        write_offs.leave_out(config, catalog, without, reports)
     if not {*reports} - {*without} <= {*ask_hosts(config)}:
         return False
     deadline = time.monotonic() + 60
@@ -170,6 +178,26 @@ def restore(config: Config, host: str, source: Path, without: Sequence[str], ove
     etcd_members.wait_for_voters(config, hosts)
     connect(config).get(DESIRED_MEMBERS)  # So that this user's fence knows the new generation.
     return True
+
+
+def _require_write_offs(config: Config, draft: Etcd, founder: str, reports: dict[str, Report]) -> None:
+    """Refuses a restore beside which another catalog could run. Any one file, disk or backup may know too few hosts."""
+    recorded, saved = topology.read(draft), draft.get(DESIRED_MEMBERS)
+    whole = recorded.complete(config)
+    rosters = [*(report.members for report in reports.values()), *([saved.value["hosts"]] if saved else [])]
+    files = [[host.name for host in config.control_hosts], *(report.hosts for report in reports.values())]
+    known = {*list(recorded.hosts)[:CONTROL_HOSTS]}.union(*rosters, *files)
+    if unasked := [name for name in known if name in whole.hosts and name not in config.hosts]:
+        reports = ask_hosts(whole, unasked) | reports
+    left_out = write_offs.left_out(known, reports, reports[founder].hosts or files[0])
+    if needed := write_offs.still_needed(left_out, reports, [known, *rosters]):
+        if strangers := [name for name in needed if name not in config.hosts]:
+            remedy = f"{config.path} lacks {', '.join(strangers)}: use the cluster's newest file"
+        elif running := [name for name in needed if name in reports and reports[name].hosts]:
+            remedy = f"{founder} has not read of {', '.join(running)}: restart it with {config.path.name}"
+        else:
+            remedy = write_offs.remedy(needed)
+        raise UnavailableError(f"nothing was restored, since {remedy}")
 
 
 def settle_set_back(config: Config, etcd: Etcd, witness: Witness) -> Entry | None:

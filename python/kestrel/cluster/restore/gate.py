@@ -1,42 +1,40 @@
-"""Holds back answers, commits and deletions while another catalog may be at work. See `restore.exclusion`."""
+"""A restored catalog answers no command until it has had a second voter. See `etcd.write_offs` for why.
 
-import contextlib
-import threading
+It never goes back to one voter, so one look before a command is enough. Nodes look for themselves, as they join.
+"""
+
 import time
-from collections.abc import Iterator
 
+from kestrel.cluster import topology
 from kestrel.cluster.config import Config
-from kestrel.cluster.etcd import Etcd
-from kestrel.cluster.restore import census
+from kestrel.cluster.etcd import Etcd, Get
+from kestrel.cluster.etcd.fence import RESTORED
+from kestrel.cluster.etcd.members import REACHED
+from kestrel.cluster.etcd.write_offs import VOTERS_MIN
 from kestrel.errors import UnavailableError
 
-_RETRY_SECONDS = 0.5
+_RETRY_SECONDS = 0.2
 
 
-def wait(config: Config, etcd: Etcd, seconds: float, stop: threading.Event | None = None) -> None:
-    """Returns once it is sure that no other catalog had begun when it was called. Raises if the time runs out.
-
-    In a large cluster the hosts have as long as a lease, since all the others may be asking them too.
-    """
-    deadline, stop = time.monotonic() + max(seconds, etcd.lease_seconds_min), stop or threading.Event()
-    while reason := census.doubt(config, etcd):
-        if time.monotonic() > deadline or stop.wait(_RETRY_SECONDS):
-            raise MayBeReplaced(reason)
+def doubt(config: Config, etcd: Etcd) -> str | None:
+    """Why this catalog may not answer, and the remedy. In a cluster of two hosts, a restore never goes without one unasked."""
+    if config.settings.etcd_endpoints:
+        return None
+    gets = [Get(prefix, prefix=True, keys_only=True) for prefix in (RESTORED, REACHED)]
+    restores, voters = etcd.txn(then=gets, fast=True).reads
+    if not restores or len(voters) >= VOTERS_MIN or len(topology.whole(config, etcd).hosts) <= VOTERS_MIN:
+        return None
+    return (
+        "the restored catalog has only one member, and another may run on the other hosts: "
+        "start a second host, and `kestrel etcd add HOST`"
+    )
 
 
 def passed(config: Config, etcd: Etcd) -> Etcd:
-    """`etcd`, for a command that reads. It holds whatever any catalog had acknowledged when this was called."""
-    wait(config, etcd, etcd.patience)
+    """`etcd`, once there is no `doubt`. Raises if that takes longer than its patience."""
+    deadline = time.monotonic() + etcd.patience
+    while reason := doubt(config, etcd):
+        if time.monotonic() > deadline:
+            raise UnavailableError(reason)
+        time.sleep(_RETRY_SECONDS)
     return etcd
-
-
-@contextlib.contextmanager
-def around(config: Config, etcd: Etcd) -> Iterator[None]:
-    """For a command that gives up files or a job. Another catalog would not know that they are gone."""
-    wait(config, etcd, etcd.patience)
-    yield
-    wait(config, etcd, etcd.patience)
-
-
-class MayBeReplaced(UnavailableError):
-    """Too few hosts answer to rule out another catalog."""

@@ -10,7 +10,6 @@ from kestrel.cluster.catalog.manifest import Batch
 from kestrel.cluster.config import Config
 from kestrel.cluster.copy_check import Verdict, check_folder
 from kestrel.cluster.etcd import Etcd
-from kestrel.cluster.restore import gate
 from kestrel.cluster.restore.removals import was_removed
 from kestrel.cluster.storage.ingest import Acknowledgement, vouch
 from kestrel.errors import ConflictError, InputError, NotFoundError
@@ -63,7 +62,7 @@ def ingest_feed(
     except (InputError, NotFoundError):
         if not (was_empty and feeds.is_empty(feed.paths)):
             raise
-    if feed.name and (batch := _namesake(gate.passed(config, etcd), feed.dataset, feed.name)):
+    if feed.name and (batch := _namesake(etcd, feed.dataset, feed.name)):
         raise ConflictError(
             f"the input has no rows, but batch {batch.name} of dataset {feed.dataset} holds {batch.points:,} points; "
             f"if the feed was withdrawn, `kestrel drop {feed.dataset} {batch.name}`"
@@ -95,7 +94,7 @@ def unchanged_batch(config: Config, etcd: Etcd, feed: Feed) -> Acknowledgement |
         return None
     with contextlib.suppress(NotFoundError):  # It has just been dropped.
         if check_folder(config.store_client(), etcd, batch.folder).verdict is Verdict.YES:
-            return vouch(config, etcd, Acknowledgement(batch, is_new=False))
+            return vouch(etcd, Acknowledgement(batch, is_new=False))
     return None
 
 

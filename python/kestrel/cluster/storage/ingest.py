@@ -15,7 +15,7 @@ from kestrel.cluster.catalog.stored_times import StoredTimes
 from kestrel.cluster.config import Config
 from kestrel.cluster.errors import Unknown
 from kestrel.cluster.etcd import Etcd, Session
-from kestrel.cluster.restore import gate, labels, matrix_mark
+from kestrel.cluster.restore import labels, matrix_mark
 from kestrel.cluster.restore.removals import was_removed
 from kestrel.cluster.storage.confirmation import Original, confirm_copies
 from kestrel.cluster.storage.overlap import Rows
@@ -105,15 +105,13 @@ def ingest(
                 except admission.Unmatched:  # Another batch has come since this input was matched.
                     offer = None
                     continue
-            return vouch(config, etcd, acknowledgement)
+            return vouch(etcd, acknowledgement)
     raise UnavailableError("the ingest kept losing touch with etcd, and added nothing; run it again")
 
 
-def vouch(config: Config, etcd: Etcd, acknowledgement: Acknowledgement) -> Acknowledgement:
+def vouch(etcd: Etcd, acknowledgement: Acknowledgement) -> Acknowledgement:
     """The last step before any word that a batch is stored."""
     catalog.confirm_sealed(etcd, acknowledgement.batch.folder)
-    # Once more, since the catalog may have been replaced while this call or its hosts stood still.
-    gate.wait(config, etcd, etcd.patience)
     return acknowledgement
 
 
@@ -256,7 +254,6 @@ def _add(
                 ordinal=room.ordinal,
             )
             manifest = Manifest(f"batch {batch.name} of dataset {offer.dataset}", files)
-            gate.wait(config, etcd, etcd.patience)
             labels.store_label(config.store_client(), etcd, upload.folder, room.filling(batch, manifest))
             _native.failpoint("ingest.before_record")
             try:
