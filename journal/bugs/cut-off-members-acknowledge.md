@@ -1,5 +1,7 @@
 # Members that were only cut off went on with the old catalog
 
+The protocol that this entry describes has since been [replaced by write-offs](../designs/write-offs.md).
+
 **How it showed.** The three members were paused, and named in a restore's `--without`. They woke while the others were out of reach, and
 committed other rows under an id for a client that had never seen the restore.
 
@@ -45,7 +47,7 @@ the appended hosts and a stuck disk.
 
 - Four or five hosts take no batch, commit no job and delete nothing after losing two control hosts *within one lease*, nor do six after losing three, until one returns or is written off.
   On one machine that is so only if their folders are gone too, since a stopped host is read from its disk. That is done only when the others are not enough, as the disk may be stuck.
-- Some restores that leave out two or more hosts acknowledge nothing until all of those have returned or are written off: see [the manual](../../docs/recovery.md#when-hosts-may-be-running-another-catalog).
+- Some restores that leave out two or more hosts acknowledge nothing until all of those have returned or are written off.
 - With four hosts or more, each ingest, commit and deletion asks the control hosts twice, and each control host reads a few keys twice a second.
   `etcd replace` of a dead host waits for its lease to end.
 - There are new keys under `etcd/written-off/` and `etcd/left-out/`, the key `etcd/hosts-at-restore`, and a file `HOST_DIR/written-off`. Earlier releases pass over them.
