@@ -8,6 +8,7 @@ Every decision is made by `write_offs` and `cold_start`. The model supplies etcd
 """
 
 from dataclasses import dataclass, field, replace
+from functools import partial
 from random import Random
 
 import pytest
@@ -15,7 +16,19 @@ from kestrel.cluster.etcd import cold_start, write_offs
 from kestrel.cluster.etcd.cold_start import Report
 
 NAMES = "abcde"
-SEEDS, EVENTS = range(1500), 60
+SEEDS, EVENTS = range(200), 12
+#: How stories begin, since chance alone seldom gets so far. It still picks the sizes, files, backups, disks and timing.
+OPENINGS = {
+    "anyhow": [],
+    "a restore on each side of a cut": ["cut a", "restore a", "restore d"],
+    "an old disk beside one of two members": [
+        *("stop c", "restore a", "restart c", "back_up a", "isolate a", "restore b", "cross b"),
+    ],
+    "an empty disk beside a lone member": ["restore a", "isolate a", "restore c", "cross b"],
+    "a cluster that grows on each side": [
+        *("isolate a", "restore a", "restore b", "cross d", "restart a", "want d", "restart e", "want e"),
+    ],
+}
 
 
 @dataclass
@@ -27,6 +40,7 @@ class Host:
     is_on: bool = True
     is_running: bool = False
     is_trusted: bool = False
+    witnessed: int = 0
     words: frozenset[str] = frozenset()
 
 
@@ -81,6 +95,9 @@ class World:
     def supervise(self, me: str) -> None:
         host = self.hosts[me]
         reports = self.ask(me, host.file)
+        host.witnessed = max(
+            [host.witnessed, *(r.generation for r in reports.values() if r.without is not None)]
+        )
         host.words -= reports.keys()
         host.disk = host.disk._replace(seen=max(report.seen for report in reports.values()))
         if cold_start.is_superseded(host.disk, latest := cold_start.latest_generation(reports)):
@@ -96,7 +113,7 @@ class World:
         if me not in catalog.voters:
             if me not in catalog.wanted or voting != catalog.voters or len(voting) >= cold_start.VOTERS:
                 return
-            if generation > 1 and len(voting) < write_offs.VOTERS_MIN and self.hinders_a_second_voter(me):
+            if generation > 1 and len(voting) < write_offs.VOTERS_MIN and self.is_hindered(me, generation):
                 return
             catalog.voters.add(me)
         for name in (me, *voting):
@@ -104,12 +121,12 @@ class World:
             each.disk = Report(generation, roster, True, seen=generation * (generation > 1))
         host.is_running = host.is_trusted = True
 
-    def hinders_a_second_voter(self, me: str) -> bool:
-        reports = self.ask(me, file := self.hosts[me].file)
-        return bool(write_offs.still_needed({*NAMES[:file]} - reports.keys(), reports))
+    def is_hindered(self, me: str, generation: int) -> bool:
+        file, is_sure = self.hosts[me].file, self.hosts[me].witnessed == generation
+        return bool(write_offs.needed_by_a_second_voter(NAMES[:file], self.ask(me, file), is_sure))
 
     def restore(self, me: str) -> None:
-        file = max(self.rng.randint(2, len(NAMES)), NAMES.index(me) + 1)
+        file = max(self.rng.choice([2, 3, 4, 5, *[self.hosts[me].file] * 6]), NAMES.index(me) + 1)
         reports, saved = self.ask(me, file), self.rng.choice(self.backups)
         off = [name for name in NAMES[:file] if name not in reports]
         rosters = [saved, *(report.members for report in reports.values())]
@@ -154,7 +171,7 @@ class World:
         disk = (host := self.hosts[me]).disk
         self.hosts[me] = Host(host.file, cold_start.as_reported(disk, disk.generation), host.side, False)
 
-    def start(self, me: str) -> None:
+    def restart(self, me: str) -> None:
         if me not in self.gone:
             self.stop(me)
             file = max(self.hosts[me].file, NAMES.index(me) + 1, self.rng.randint(0, len(NAMES)))
@@ -163,31 +180,47 @@ class World:
     def spoil(self, me: str) -> None:
         if self.spoils_left:
             self.spoils_left -= 1
-            self.start(me)
-            self.hosts[me].disk = self.rng.choice([Report(), *(d for name, d in self.copies if name == me)])
+            self.restart(me)
+            old = [disk for name, disk in self.copies if name == me]
+            self.hosts[me].disk = self.rng.choice([Report(), old[-1], self.rng.choice(old)])
 
     def cut(self, _: str) -> None:
         for host in self.hosts.values():
             host.side = self.rng.randrange(2)
 
-    def heal(self, _: str) -> None:
-        for host in self.hosts.values():
-            host.side = 0
+    def isolate(self, me: str) -> None:
+        for name, host in self.hosts.items():
+            host.side = int(name == me)
 
-    def run(self, is_broken) -> bool:
-        """Whether `is_broken` ever holds of this world."""
-        anywhere = [self.start] * 4 + [self.cut] * 3 + [self.heal, self.stop, self.spoil]
-        where_on = [self.restore] * 3 + [self.want] * 2 + [self.remove, self.back_up, self.write_off]
-        for _ in range(EVENTS):
-            me, event = self.rng.choice(NAMES), self.rng.choice(anywhere + where_on)
+    def cross(self, me: str) -> None:
+        """It comes back on the other side, perhaps with another disk."""
+        self.restart(me)
+        self.hosts[me].side ^= 1
+        self.spoil(me)
+
+    def heal(self, _: str) -> None:
+        self.isolate("")
+
+    def run(self, opening: list[str], is_broken) -> bool:
+        """Whether `is_broken` ever holds of this world. The supervisors act for a while, or until they have done all."""
+        anywhere = [self.restart, self.cut, self.isolate, self.cross] * 2 + [self.heal, self.stop, self.spoil]
+        where_on = [self.restore] * 5 + [self.want] * 2 + [self.remove, self.back_up, self.write_off]
+        events = [(getattr(self, name), me) for name, me in map(str.split, opening)]
+        while len(events) < EVENTS:
+            events.append((self.rng.choice(anywhere + where_on), self.rng.choice(NAMES)))
+        for event, me in events:
             if event in anywhere or self.hosts[me].is_on:
                 self.story.append(f"{event.__name__} {me}, beside {''.join(self.beside(me))}")
                 event(me)
-            for me in self.rng.choices(NAMES, k=self.rng.choice([1, 4, 12])):
-                if self.hosts[me].is_on:
-                    self.supervise(me)
-                    if is_broken(self):
-                        return True
+            for _ in range(self.rng.choice([1, 2, 4])):
+                before = [replace(host) for host in self.hosts.values()]
+                for me in self.rng.sample(NAMES, len(NAMES)):
+                    if self.hosts[me].is_on:
+                        self.supervise(me)
+                if is_broken(self):
+                    return True
+                if before == list(self.hosts.values()):
+                    break
         return False
 
 
@@ -200,9 +233,12 @@ def has_an_older_after_a_newer(world: World) -> bool:
     return any(generation < world.newest for generation in serving)
 
 
-def first_story(is_broken, spoiled_disks: int) -> list[str] | None:
-    worlds = (World(seed, spoiled_disks) for seed in SEEDS)
-    return next((world.story for world in worlds if world.run(is_broken)), None)
+def first_story(is_broken, spoiled_disks: int, openings=OPENINGS) -> list[str] | None:
+    for name in openings:
+        for world in (World(seed, spoiled_disks) for seed in SEEDS):
+            if world.run(OPENINGS[name], is_broken):
+                return world.story
+    return None
 
 
 def test_two_catalogs_never_acknowledge_at_once_whatever_the_disks_forget():
@@ -220,14 +256,27 @@ def test_catalogs_are_restored_beside_hosts_that_were_written_off_and_beside_oth
 
 
 @pytest.mark.parametrize(
-    "weaken",
+    ("opening", "waived"),
     [
-        lambda rule: lambda silent, *rest: rule(silent, *rest) if len(silent) > 2 else [],
-        lambda rule: lambda silent, reports, *_: rule(silent, reports),
-        lambda rule: lambda silent, reports, *rosters: rule(silent, reports, *rosters) if rosters else [],
+        ("a restore on each side of a cut", 2),
+        ("an old disk beside one of two members", 1),
     ],
-    ids=["two hosts may be left out", "so may one of two members", "any second voter may join"],
 )
-def test_the_model_finds_each_part_of_the_rule_to_be_needed(monkeypatch, weaken):
-    monkeypatch.setattr(write_offs, "still_needed", weaken(write_offs.still_needed))
-    assert first_story(has_an_older_after_a_newer, spoiled_disks=1)
+def test_the_model_finds_a_restore_that_leaves_out_too_many(monkeypatch, opening, waived):
+    rule = write_offs.still_needed
+
+    def weakened(silent, reports, rosters=()):
+        return [] if len(silent) == waived else rule(silent, reports, rosters)
+
+    monkeypatch.setattr(write_offs, "still_needed", weakened)
+    assert first_story(has_an_older_after_a_newer, 1, [opening])
+
+
+@pytest.mark.parametrize(
+    "stands_in", [lambda rule, *_: [], lambda rule, hosts, reports, _: rule(hosts, reports, True)]
+)
+def test_the_model_finds_a_second_voter_that_has_forgotten_a_later_restore(monkeypatch, stands_in):
+    monkeypatch.setattr(
+        write_offs, "needed_by_a_second_voter", partial(stands_in, write_offs.needed_by_a_second_voter)
+    )
+    assert first_story(has_an_older_after_a_newer, 1, ["an empty disk beside a lone member"])

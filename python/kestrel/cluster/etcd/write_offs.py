@@ -51,6 +51,18 @@ def still_needed(
     return sorted({*silent} - written_off(reports))
 
 
+def needed_by_a_second_voter(
+    hosts: Collection[str], reports: Mapping[str, Report], is_sure: bool
+) -> list[str]:
+    """The same for the control `hosts` of a restored catalog that has one voter, which a later restore may have left out.
+
+    The second's disk may have forgotten that restore. So a third host must answer, unless the second `is_sure`.
+    """
+    silent = {*hosts} - reports.keys()
+    has_no_witness = len(reports) <= VOTERS_MIN and not is_sure
+    return sorted(silent - written_off(reports)) if has_no_witness else still_needed(silent, reports)
+
+
 def written_off(reports: Mapping[str, Report]) -> set[str]:
     """The hosts for which one of these supervisors holds an operator's word."""
     return {host for report in reports.values() for host in report.written_off or ()}

@@ -70,6 +70,8 @@ class EtcdSupervisor:
         self._written_off: dict[str, float] = {}
         #: The newest restore on these disks that is known to be this cluster's. See `host.markers`.
         self._settled = self._disk.fence.seen()
+        #: The newest restore that this process saw before its catalog started. It would have seen any later one too.
+        self._witnessed = 0
         self._hosts = [host.name for host in self._config.control_hosts]
         self._other_hosts = [host for host in self._hosts if host != self._me]
         self._own = connect_to(self._config, [self._me], 0)
@@ -198,6 +200,8 @@ class EtcdSupervisor:
         with contextlib.suppress(OSError):  # A failing disk must not keep a superseded member running.
             self._disk.fence.advance(max((report.seen for report in reports.values()), default=0))
         own = self._report()
+        unstarted = [report.generation for report in reports.values() if report.without is not None]
+        self._witnessed = max([self._witnessed, *unstarted])
         return own, cold_start.latest_generation(reports | {self._me: own})
 
     def _start_without_quorum(self, reports: dict[str, Report]) -> None:
@@ -346,7 +350,8 @@ class EtcdSupervisor:
             noted = [h for h, r in ask_hosts(self._config, current).items() if self._me in r.members]
             if len(noted) < len(current):
                 return
-            self._waiting = hindrance_to_a_second_voter(topology.whole(self._config, etcd), etcd)
+            config, is_sure = topology.whole(self._config, etcd), self._witnessed == report.generation
+            self._waiting = hindrance_to_a_second_voter(config, etcd, is_sure)
             if self._waiting:
                 return
             etcd.call(etcd.client.promote, mine.id)  # etcd refuses until the learner has caught up.

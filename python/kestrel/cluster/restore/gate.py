@@ -1,4 +1,4 @@
-"""A restored catalog answers no command until it has had a second voter. See `etcd.write_offs` for why.
+"""A restored catalog answers no command until it has had a second voter, or all control hosts answer. See `etcd.write_offs` for why.
 
 It never goes back to one voter, so one look before a command is enough. Nodes look for themselves, as they join.
 """
@@ -8,6 +8,7 @@ import time
 from kestrel.cluster import topology
 from kestrel.cluster.config import Config
 from kestrel.cluster.etcd import Etcd, Get
+from kestrel.cluster.etcd.disk import ask_hosts
 from kestrel.cluster.etcd.fence import RESTORED
 from kestrel.cluster.etcd.members import REACHED
 from kestrel.cluster.etcd.write_offs import VOTERS_MIN
@@ -22,11 +23,22 @@ def doubt(config: Config, etcd: Etcd) -> str | None:
         return None
     gets = [Get(prefix, prefix=True, keys_only=True) for prefix in (RESTORED, REACHED)]
     restores, voters = etcd.txn(then=gets, fast=True).reads
-    if not restores or len(voters) >= VOTERS_MIN or len(topology.whole(config, etcd).hosts) <= VOTERS_MIN:
+    if not restores or len(voters) >= VOTERS_MIN:
+        return None
+    config, generation = topology.whole(config, etcd), int(restores[0].key.removeprefix(RESTORED))
+    if len(config.hosts) <= VOTERS_MIN or _have_all_yielded(config, generation):
         return None
     return (
         "the restored catalog has only one member, and another may run on the other hosts: "
         "start a second host, and `kestrel etcd add HOST`"
+    )
+
+
+def _have_all_yielded(config: Config, generation: int) -> bool:
+    """Whether every control host answers now, has recorded that restore, and holds no other catalog."""
+    reports = ask_hosts(config).values()
+    return len(reports) == len(config.control_hosts) and all(
+        report.seen == generation and report.generation in (0, generation) for report in reports
     )
 
 

@@ -1,0 +1,54 @@
+# A restore asks the operator, and ordinary work asks nobody
+
+**The problem.** A host that a restore leaves out may be dead, or cut off and still running the old catalog. Earlier releases tried to settle that without a person
+([the first entry](../bugs/cut-off-members-acknowledge.md) has the protocol). Control hosts wrote each other off on their disks and in the catalog, made pledges, and counted
+by noted sizes. Every command, ingest and commit took a census of the hosts, twice if it gave up files. That was 770 lines, and a second consensus protocol.
+
+Each round of guards left a hole, and three were open at once. In each, two catalogs acknowledged although nobody had given a false word:
+
+| Story | What the protocol had assumed |
+|---|---|
+| A second restore with a longer `cluster.toml`. | That both sides count by the same size. |
+| `etcd replace` is cut short on four hosts, and each half is restored. | That two restores have a spare host in common. The rosters had all four as members. |
+| A cluster of three is restored on one host, and then grows. | That three hosts have no room for two catalogs. |
+
+Its model had passed each time, since it shared those assumptions. The root is that no rule lets three members go on without two silent hosts, and also lets those two
+restore without the three. The protocol chose the restore, so it had to stop the members, and then needed exceptions for every fault that must not stop them.
+
+**Options.**
+
+| Option | Verdict |
+|---|---|
+| A guard for each hole. | The fourth round of the same. |
+| Ask for a word only if the hosts that are left out hold a majority of some known roster. | Rosters lie on disks that are emptied and set back, and a spare that was off knows none. It would spare one command in a rare restore. |
+| **Any two control hosts that are left out need a word.** | Chosen. It covers every roster, known or not. The running catalog then needs only etcd's quorum. |
+| Every host that is left out needs a word. | Simpler still, but a restore beside one dead host is the common case, and one host cannot run a catalog. |
+| Let the restore go ahead, and hold its catalog until the word. | The hosts that it reaches would give up a catalog that may be working, for one that does not. A refusal changes nothing. |
+| Keep the word in the catalog, or on the disks. | There is no catalog before a restore, and a word on a disk comes back with an old copy, as [vouching](vouching.md) showed. |
+
+**Now** (`cluster/etcd/write_offs.py`). `kestrel etcd write-off` tells the running supervisors, which hold the word in memory until they restart or hear from the host.
+`restore` takes as control hosts all that are named by its file, the supervisors' files, their rosters, the topology on their disks, and the backup. A host is left out unless the restored catalog will
+wait for it to give up the old one, or it answers and has no data.
+
+"One host cannot run a catalog" needs three small rules, each against a host that is left out and a second whose disk forgets the restore:
+
+- One of a roster of two needs the word too. The member that stayed on would let its partner start on an old disk. And both hosts of a cluster of two could be restored on, and grow.
+- A restored catalog with one voter answers no command unless every control host has yielded (`cluster/restore/gate.py`). That is one read before a command, and all that is left of the census.
+- It gains its second voter only while at most one control host is silent and a third answers, or on the word.
+
+**A wrong guess.** We first let the second voter join whenever at most one host was silent. The new model broke that on three hosts, in 4 stories of 1,500: the first restore's host is cut off
+before it has a second voter, the other two are restored, and one of them crosses over with an empty disk. Without a third host, the second voter must now have seen the catalog before it started, in the same process.
+
+**The model.** `tests/cluster/restore/test_write_offs_model.py` draws seeded stories of cuts, restarts, growth, unfinished moves, restores and forgetful disks. Chance alone was too weak: 4,000 stories caught
+only one of three weakened rules. So most stories now have one of four openings, and each weakened rule is caught within 200 seeds.
+
+**What it costs.**
+
+- One more command before a restore that goes without two control hosts, or one of two members.
+- A false write-off is believed. Before, cut-off members often stopped all the same. They are still fenced as soon as they hear of the restore, and after a restart they wait for every control host.
+- Hosts are still *retired* for a cold start (`cluster/etcd/retirement.py`), by the same file as before. A drained host that is off stays retired until it answers.
+
+**What it gains.** No loss of hosts stops a catalog that has its quorum, so four hosts no longer need four racks. A command no longer asks the hosts anything, and a commit neither.
+
+**What is left.** A restore cannot ask about control hosts of which nothing that it reaches has heard. That takes an old file, an old backup, and only hosts that were off, or have forgotten, since the cluster grew.
+With three hosts, two forgetful disks can bring back an older catalog once the newer has lost its quorum.
