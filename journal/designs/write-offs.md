@@ -34,10 +34,10 @@ wait for it to give up the old one, or it answers and has no data.
 
 - One of a roster of two needs the word too. The member that stayed on would let its partner start on an old disk. And both hosts of a cluster of two could be restored on, and grow.
 - A restored catalog with one voter answers no command unless every control host has yielded (`cluster/restore/gate.py`). That is one read before a command, and all that is left of the census.
-- It gains its second voter only while at most one control host is silent and a third answers, or on the word.
+- It gains its second voter only if that host's supervisor has run since before the catalog started, or every control host answers or is written off.
 
-**A wrong guess.** We first let the second voter join whenever at most one host was silent. The new model broke that on three hosts, in 4 stories of 1,500: the first restore's host is cut off
-before it has a second voter, the other two are restored, and one of them crosses over with an empty disk. Without a third host, the second voter must now have seen the catalog before it started, in the same process.
+**Two wrong guesses.** We first let the second voter join whenever at most one host was silent. The new model broke that on three hosts, in 4 stories of 1,500: the first restore's host is cut off
+before it has a second voter, the other two are restored, and one of them crosses over with an empty disk. We then asked for a third host as a witness, and in 1 story of 15,000 the witness had just been added.
 
 **The model.** `tests/cluster/restore/test_write_offs_model.py` draws seeded stories of cuts, restarts, growth, unfinished moves, restores and forgetful disks. Chance alone was too weak: 4,000 stories caught
 only one of three weakened rules. So most stories now have one of four openings, and each weakened rule is caught within 200 seeds.

@@ -8,7 +8,6 @@ Every decision is made by `write_offs` and `cold_start`. The model supplies etcd
 """
 
 from dataclasses import dataclass, field, replace
-from functools import partial
 from random import Random
 
 import pytest
@@ -122,8 +121,9 @@ class World:
         host.is_running = host.is_trusted = True
 
     def is_hindered(self, me: str, generation: int) -> bool:
-        file, is_sure = self.hosts[me].file, self.hosts[me].witnessed == generation
-        return bool(write_offs.needed_by_a_second_voter(NAMES[:file], self.ask(me, file), is_sure))
+        host = self.hosts[me]
+        needed = write_offs.needed_by_a_second_voter(NAMES[: host.file], self.ask(me, host.file))
+        return host.witnessed != generation and bool(needed)
 
     def restore(self, me: str) -> None:
         file = max(self.rng.choice([2, 3, 4, 5, *[self.hosts[me].file] * 6]), NAMES.index(me) + 1)
@@ -229,8 +229,10 @@ def has_two_at_once(world: World) -> bool:
 
 
 def has_an_older_after_a_newer(world: World) -> bool:
+    """Unless the operator has written off a voter of the newer."""
     world.newest = max([world.newest, *(serving := world.acknowledging())])
-    return any(generation < world.newest for generation in serving)
+    is_given_up = world.gone & world.catalogs[world.newest].voters
+    return not is_given_up and any(generation < world.newest for generation in serving)
 
 
 def first_story(is_broken, spoiled_disks: int, openings=OPENINGS) -> list[str] | None:
@@ -265,18 +267,13 @@ def test_catalogs_are_restored_beside_hosts_that_were_written_off_and_beside_oth
 def test_the_model_finds_a_restore_that_leaves_out_too_many(monkeypatch, opening, waived):
     rule = write_offs.still_needed
 
-    def weakened(silent, reports, rosters=()):
+    def weakened(silent, reports, rosters):
         return [] if len(silent) == waived else rule(silent, reports, rosters)
 
     monkeypatch.setattr(write_offs, "still_needed", weakened)
     assert first_story(has_an_older_after_a_newer, 1, [opening])
 
 
-@pytest.mark.parametrize(
-    "stands_in", [lambda rule, *_: [], lambda rule, hosts, reports, _: rule(hosts, reports, True)]
-)
-def test_the_model_finds_a_second_voter_that_has_forgotten_a_later_restore(monkeypatch, stands_in):
-    monkeypatch.setattr(
-        write_offs, "needed_by_a_second_voter", partial(stands_in, write_offs.needed_by_a_second_voter)
-    )
+def test_the_model_finds_a_second_voter_that_has_forgotten_a_later_restore(monkeypatch):
+    monkeypatch.setattr(write_offs, "needed_by_a_second_voter", lambda *_: [])
     assert first_story(has_an_older_after_a_newer, 1, ["an empty disk beside a lone member"])

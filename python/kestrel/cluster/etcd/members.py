@@ -113,13 +113,13 @@ def require_known(config: Config, new: Iterable[str]) -> None:
         )
 
 
-def hindrance_to_a_second_voter(config: Config, etcd: Etcd, is_sure: bool = False) -> str:
-    """Empty, unless a restored catalog has one voter and too many control hosts are silent. `config` must have them all."""
+def hindrance_to_a_second_voter(config: Config, etcd: Etcd) -> str:
+    """Empty, unless a restored catalog has one voter and a control host is silent. `config` must have them all."""
     voters = sum(not member.is_learner for member in members(config, etcd).values())
     if voters >= write_offs.VOTERS_MIN or not etcd.list(RESTORED, fast=True):
         return ""
     hosts = [host.name for host in config.control_hosts]
-    needed = write_offs.needed_by_a_second_voter(hosts, ask_hosts(config), is_sure)
+    needed = write_offs.needed_by_a_second_voter(hosts, ask_hosts(config))
     return write_offs.remedy(needed) if needed else ""
 
 

@@ -38,7 +38,7 @@ def left_out(known: Collection[str], reports: Mapping[str, Report], awaited: Col
 
 
 def still_needed(
-    silent: Collection[str], reports: Mapping[str, Report], rosters: Iterable[Collection[str]] = ()
+    silent: Collection[str], reports: Mapping[str, Report], rosters: Iterable[Collection[str]]
 ) -> list[str]:
     """Those of the `silent` control hosts that must yet be written off, before a catalog may begin without them.
 
@@ -51,16 +51,13 @@ def still_needed(
     return sorted({*silent} - written_off(reports))
 
 
-def needed_by_a_second_voter(
-    hosts: Collection[str], reports: Mapping[str, Report], is_sure: bool
-) -> list[str]:
-    """The same for the control `hosts` of a restored catalog that has one voter, which a later restore may have left out.
+def needed_by_a_second_voter(hosts: Collection[str], reports: Mapping[str, Report]) -> list[str]:
+    """Those of the control `hosts` that must be written off before a restored catalog's only voter gains a second.
 
-    The second's disk may have forgotten that restore. So a third host must answer, unless the second `is_sure`.
+    A later restore may have gone without that voter, and the second's disk may have forgotten it. A host whose
+    supervisor has run since before the catalog started has forgotten nothing, and need not ask.
     """
-    silent = {*hosts} - reports.keys()
-    has_no_witness = len(reports) <= VOTERS_MIN and not is_sure
-    return sorted(silent - written_off(reports)) if has_no_witness else still_needed(silent, reports)
+    return sorted({*hosts} - reports.keys() - written_off(reports))
 
 
 def written_off(reports: Mapping[str, Report]) -> set[str]:
@@ -69,7 +66,7 @@ def written_off(reports: Mapping[str, Report]) -> set[str]:
 
 
 def remedy(hosts: Sequence[str]) -> str:
-    """What to tell an operator about the hosts of `still_needed`."""
+    """What to tell an operator about hosts that must yet be written off."""
     return (
         f"another catalog may be running on {', '.join(hosts)}: start them, or if you are sure that they are off, "
         f"first run `kestrel etcd write-off {' '.join(hosts)}`"

@@ -70,7 +70,7 @@ class EtcdSupervisor:
         self._written_off: dict[str, float] = {}
         #: The newest restore on these disks that is known to be this cluster's. See `host.markers`.
         self._settled = self._disk.fence.seen()
-        #: The newest restore that this process saw before its catalog started. It would have seen any later one too.
+        #: The newest restore that this process saw before its catalog started.
         self._witnessed = 0
         self._hosts = [host.name for host in self._config.control_hosts]
         self._other_hosts = [host for host in self._hosts if host != self._me]
@@ -350,8 +350,8 @@ class EtcdSupervisor:
             noted = [h for h, r in ask_hosts(self._config, current).items() if self._me in r.members]
             if len(noted) < len(current):
                 return
-            config, is_sure = topology.whole(self._config, etcd), self._witnessed == report.generation
-            self._waiting = hindrance_to_a_second_voter(config, etcd, is_sure)
+            if not self._witnessed == report.generation == self._settled:
+                self._waiting = hindrance_to_a_second_voter(topology.whole(self._config, etcd), etcd)
             if self._waiting:
                 return
             etcd.call(etcd.client.promote, mine.id)  # etcd refuses until the learner has caught up.
