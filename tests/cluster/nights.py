@@ -30,8 +30,8 @@ class Model:
         self.feeds: Batches = {}
         self.batches: Batches = {}
         self.jobs: dict[int, Batches] = {}
-        #: Each card's k-distance, by the list's day and the end of its file's name.
-        self.lists: dict[tuple[int, str], dict[str, float]] = {}
+        #: Each card's k-distance, in each list of each day, oldest first.
+        self.lists: dict[int, list[dict[str, float]]] = {}
         self.backups: dict[int, Batches] = {}
         self.frozen: set[str] = set()
         #: For each day, the day for which each id of its batch counted when the day was last listed.
@@ -79,12 +79,18 @@ class Model:
             self.backups[day] = dict(self.batches)
         return CONFLICT if self._meet("feed differs from its batch", changed) else 0
 
+    def add_list(self, day: int, cards: dict[str, float], counted: dict[int, int]) -> None:
+        """No list changes, and none repeats the one before it."""
+        if self.lists.setdefault(day, [])[-1:] != [cards]:
+            self.lists[day].append(cards)
+        self.counted[day] = counted
+
     def _ingest(self, days: range) -> list[int]:
         """Returns the days whose feeds have changed since their ingest."""
         for day in days:
             if day in self.feeds and day not in self.batches:
                 is_overtaken = any(other > day for other in self.batches)
-                self._meet("late feed", is_overtaken and (day, "csv") not in self.lists)
+                self._meet("late feed", is_overtaken and day not in self.lists)
                 self.batches[day] = self.feeds[day]
         return [day for day in days if self.feeds.get(day) != self.batches.get(day)]
 
@@ -113,12 +119,12 @@ class Model:
             found = zip(rows, owners.values(), k_distances, strict=True)
             cards = {row.card: distance for row, owner, distance in found if owner == day}
             listed = {card: distance for card, distance in cards.items() if card not in self.frozen}
-            if day == days[-1] or not before or own - covered:
-                is_second = day != days[-1] and (day, "csv") in self.lists
+            if not before or own - covered:
+                is_second = day in self.lists
                 self._meet("second list of a mended feed", is_second)
                 self._meet("missed night", 0 < day < days[-1] and not is_second)
                 self._meet("frozen card", cards.keys() & self.frozen)
-                self.lists[day, "late.csv" if is_second else "csv"], self.counted[day] = listed, now
+                self.add_list(day, listed, now)
             elif now != before and self.mended.intersection(range(days.start, day)):
                 self.optional[day] = listed, now
 

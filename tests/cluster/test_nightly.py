@@ -41,6 +41,10 @@ def night(rig, *day: str, keep: str = "card_id", zone: str = NOON_ZONE) -> int:
     ).returncode
 
 
+def allow_short(rig, day: str) -> None:
+    (rig.folder / f"reports/{day}.allow-short").touch()
+
+
 def parquet(rig, count: int, first_id: int = 0) -> Path:
     """Each point has a card of its own."""
     rows = rig.points(count, first_id)
@@ -97,7 +101,56 @@ def test_three_nights_of_ordinary_feeds_end_with_each_days_planted_cards(start_r
     assert new == [row["card_id"] for row in found if row["card_id"] not in old][:50]
     assert today.groups(1, by="card_id").to_pylist() == [{"group": 1, "card_id": "bot", "count": 900}]
     assert today.explain("card_id=near-2")["card_id"].to_pylist() == ["near-2"] + ["bot"] * 20
+    assert night(rig, keep="card_id,amount") == InputError.exit_code
+    allow_short(rig, days_ago(0))
     assert night(rig, keep="card_id,amount") == 0 and listed(days_ago(0)) == []
+
+
+def test_a_list_is_never_overwritten(start_rig):
+    """Its cards are frozen, its note is lost as if the script was killed, and two runs list a mended feed at once."""
+    rig, day = start_rig(2), days_ago(0)
+    for folder in ("reports", "backups", f"feeds/{day}"):
+        (rig.folder / folder).mkdir(parents=True)
+
+    def lists() -> dict[str, int]:
+        paths = (path for path in (rig.folder / "reports").glob("*.csv") if "rejects" not in path.name)
+        return {path.name.removeprefix(day): len(path.read_text().splitlines()) - 1 for path in paths}
+
+    parquet(rig, 50).rename(feed := rig.folder / f"feeds/{day}/part.parquet")
+    assert night(rig) == 0
+    first = (rig.folder / f"reports/{day}.csv").read_bytes()
+    (rig.folder / "frozen.csv").write_text("1\n2\n")
+    assert night(rig) == 0 and lists() == {".csv": 50}
+    (rig.folder / f"reports/.{day}.listed").write_text("")
+    assert night(rig) == 0 and lists() == {".csv": 50, ".late.csv": 48}
+
+    rig.client.drop("cards", day)
+    parquet(rig, 70).rename(feed)
+    with ThreadPoolExecutor() as pool:
+        assert 0 in list(pool.map(night, [rig, rig]))
+    assert lists() == {".csv": 50, ".late.csv": 48, ".late-2.csv": 68}
+    assert (rig.folder / f"reports/{day}.csv").read_bytes() == first
+
+
+def test_an_empty_or_short_feed_fails_each_night_until_it_is_allowed(start_rig, capfd):
+    rig, (usual, empty, short, today) = start_rig(2), map(days_ago, (3, 2, 1, 0))
+    for folder in ("reports", "backups", *(f"feeds/{days_ago(age)}" for age in range(4))):
+        (rig.folder / folder).mkdir(parents=True)
+
+    def listed() -> list[str]:
+        return sorted(path.stem for path in (rig.folder / "reports").glob("*[0-9].csv"))
+
+    for number, (day, count) in enumerate([(usual, 500), (short, 25), (today, 200)]):
+        parquet(rig, count, 1000 * number).rename(rig.folder / f"feeds/{day}/part.parquet")
+    for day in (empty, short):
+        assert night(rig, day) == InputError.exit_code and not listed()
+        assert f"{day}.allow-short" in capfd.readouterr().err
+    assert night(rig) == InputError.exit_code and listed() == [usual, today]
+    said = capfd.readouterr().err
+    assert f"{empty}.allow-short" in said and f"{short}.allow-short" in said
+    for day in (empty, short):
+        allow_short(rig, day)
+    assert night(rig) == 0 and listed() == [usual, short, today]
 
 
 def test_a_night_whose_ingest_fails_still_makes_room(rig):
@@ -156,9 +209,11 @@ def test_a_missed_day_is_listed_and_no_wrong_or_repeated_day_changes_anything(st
     assert night(rig, days_ago(1)) == 0
     assert len(cards(f"{days_ago(2)}.csv")) == 50 and len(cards(f"{days_ago(2)}.late.csv")) == 70
 
-    # Its ids are the next day's, whose rows are left out until it is dropped.
+    # Its ids are the next day's, whose rows are left out until it is dropped. That day is yet to be listed.
+    (rig.folder / f"reports/{days_ago(1)}.csv").unlink()
     rig.client.ingest("cards", parquet(rig, 5, 1000), batch=f"{days_ago(2)}.by-hand", keep="card_id")
-    assert night(rig, days_ago(1)) == 0 and len(cards(f"{days_ago(2)}.late.csv")) == 75
+    assert night(rig, days_ago(1)) == 0 and len(cards(f"{days_ago(2)}.late-2.csv")) == 75
+    assert len(cards(f"{days_ago(2)}.late.csv")) == 70
     rig.client.drop("cards", f"{days_ago(2)}.by-hand")
     deliver(0)
     assert night(rig, days_ago(2)) == night(rig, days_ago(0)) == 0
@@ -176,6 +231,8 @@ def test_rows_that_a_mended_batch_uncovers_are_listed_though_it_hides_as_many(st
         lines = (rig.folder / f"reports/{days_ago(1)}.{ending}").read_text().splitlines()
         return {int(row["card_id"]) for row in csv.DictReader(lines)}
 
+    for age in (0, 2):
+        allow_short(rig, days_ago(age))
     rig.client.ingest("cards", parquet(rig, 5), batch=hider, keep="card_id")
     parquet(rig, 50).rename(rig.folder / f"feeds/{days_ago(1)}/part.parquet")
     rig.arm("commit.before")
@@ -357,7 +414,8 @@ def test_a_night_whose_wrong_feed_was_dropped_starts_afresh_on_the_mended_one(st
         finally:
             held.unlink(missing_ok=True)
     assert repeat.result() == 0 and len(rig.client.result(day)) == 70
-    assert len((rig.folder / f"reports/{day}.csv").read_text().splitlines()) == 1 + 70
+    for ending, cards in ("csv", 50), ("late.csv", 70):
+        assert len((rig.folder / f"reports/{day}.{ending}").read_text().splitlines()) == 1 + cards
 
 
 def test_a_night_whose_job_was_cancelled_starts_afresh_though_the_batches_are_the_same(start_rig):

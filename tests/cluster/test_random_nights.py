@@ -94,11 +94,16 @@ class Bank:
         }
 
 
-def as_files(lists: dict[tuple[int, str], dict[str, float]]) -> dict[str, list[tuple]]:
+def file_of(day: int, number: int) -> str:
+    return name_of(day) + {0: "", 1: ".late"}.get(number, f".late-{number}") + ".csv"
+
+
+def as_files(lists: dict[int, list[dict[str, float]]]) -> dict[str, list[tuple]]:
     """A model's lists, to be compared with `Bank.lists`."""
     return {
-        f"{name_of(day)}.{ending}": [(card, pytest.approx(cards[card], rel=1e-5)) for card in sorted(cards)]
-        for (day, ending), cards in lists.items()
+        file_of(day, number): [(card, pytest.approx(cards[card], rel=1e-5)) for card in sorted(cards)]
+        for day, own in lists.items()
+        for number, cards in enumerate(own)
     }
 
 
@@ -113,8 +118,8 @@ def test_random_nights_list_the_cards_that_the_model_lists(start_rig, seed):
             continue
         written = bank.lists()
         for day, (cards, counted) in model.optional.items():
-            if all(written.get(name) == rows for name, rows in as_files({(day, "late.csv"): cards}).items()):
-                model.lists[day, "late.csv"], model.counted[day] = cards, counted
+            if file_of(day, len(model.lists[day])) in written:
+                model.add_list(day, cards, counted)
         assert written == as_files(model.lists)
         assert [batch.name for batch in client.batches("cards")] == sorted(map(name_of, model.batches))
         assert {job["id"] for job in client.jobs()} == set(map(name_of, model.jobs))
