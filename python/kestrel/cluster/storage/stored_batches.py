@@ -12,7 +12,7 @@ import pyarrow.compute as pc
 import pyarrow.parquet as pq
 
 from kestrel import _native
-from kestrel.cluster.catalog import catalog, keys
+from kestrel.cluster.catalog import keys, pins
 from kestrel.cluster.catalog.manifest import DurableFile, is_shard
 from kestrel.cluster.etcd import Etcd
 from kestrel.cluster.storage.left_out import LeftOut, Omission
@@ -189,23 +189,20 @@ class StoredBatches:
         batches = batches or self._report["batches"]
         unknown = dict.fromkeys(name for name in batches if name not in self._folders)
         if paths := [self._paths[name] for name in unknown]:
-            located = catalog.locate_batches(self._etcd, self._report["dataset"], paths)
+            located = pins.locate_for_result(self._etcd, self._report, paths)
             self._folders |= {name: self._open(name, located.get(self._paths[name])) for name in unknown}
         folders = ((name, self._folders[name]) for name in batches)
         return [_Place(*pair, file) for pair in folders for file in pair[1].files if is_shard(file) == shards]
 
     def _open(self, name: str, files: list[DurableFile] | None) -> SealedFolder:
         folder, dataset = self._paths[name], self._report["dataset"]
-        try:
+        if files is not None:
             return self._result.sibling(folder, f"batch {name} of dataset {dataset}", BATCH_REMEDY, files)
-        except NotFoundError:
-            if not self._etcd.get(keys.known(folder)):
-                raise NotFoundError(
-                    f"{self._job} needs batch {name}, which is an orphan: `kestrel orphans adopt {folder}`"
-                ) from None
+        if not self._etcd.get(keys.known(folder)):
             raise NotFoundError(
-                f"batch {name} was dropped after {self._job}, so its ids are no longer known"
-            ) from None
+                f"{self._job} needs batch {name}, which is an orphan: `kestrel orphans adopt {folder}`"
+            )
+        raise NotFoundError(f"batch {name} was dropped after {self._job}, so its ids are no longer known")
 
 
 def _array(data: _native.Blob, kind: type[np.generic]) -> np.ndarray:
