@@ -61,6 +61,23 @@ fn damage_that_also_changes_the_formats_number_is_no_later_format() {
     }
 }
 
+/// What `no_scribbling_reads_as_other_data` drew with the seeds 59, 200, 218 and 653. Each changes the format's number.
+#[test]
+fn scribbling_that_once_passed_for_a_later_format_is_damage() {
+    let (disk, bytes) = sectioned_file();
+    assert_eq!(&bytes[972..978], b"\x01\0\0\x001\0", "the number has moved");
+    for edits in [
+        &[(1019, 0), (354, 158), (976, b'4'), (480, 250), (1013, 82)][..],
+        &[(976, b'3'), (875, 111), (683, 87), (463, 0)],
+        &[(1017, 0), (370, 57), (540, 179), (512, 107), (976, b'6')],
+        &[(976, b'2'), (738, 0), (684, 255), (784, 18)],
+    ] {
+        let mut scribbled = bytes.clone();
+        edits.iter().for_each(|&(at, value)| scribbled[at] = value);
+        assert_whole_or_corrupt(&disk, &scribbled);
+    }
+}
+
 fn edits() -> impl Strategy<Value = Vec<(Index, u8)>> {
     prop::collection::vec((any::<Index>(), prop_oneof![any::<u8>(), Just(0), Just(0xff), 32..127_u8]), 1..6)
 }
