@@ -10,6 +10,7 @@ LOCAL_WORKERS ?= $(call workers,8)
 CLUSTER_WORKERS ?= $(call workers,2)
 OTHER_WORKERS ?= $(call workers,8)
 SEED_WORKERS ?= $(shell echo $$(( $$(nproc) < 16 ? 1 : $$(nproc) / 16 )))
+RUNS ?= 1
 PYTEST_OPTIONS := --quiet --dist worksteal --durations 10 -p no:cacheprovider
 PYTEST := scripts/on-cores others pytest $(PYTEST_OPTIONS)
 LOCAL_TESTS := tests/local tests/test_verify.py
@@ -25,7 +26,7 @@ TYPED = $(filter-out $(file < scripts/untyped-files),$(shell find python bench -
 # The versions of etcd that the tests of upgrades name.
 ETCDS := $(addprefix $(BIN)/etcd-,3.5.16 3.5.37 3.6.18 3.7.5)
 
-.PHONY: build demo demo-cluster demo-ray test test-rust test-local test-clusters test-upgrades test-seeds test-others faults ray-faults planted-bugs recipes peers docs lint lint-deploy format wheel lock build-tools cluster-tools test-tools
+.PHONY: build demo demo-cluster demo-ray test test-rust test-local test-clusters test-upgrades test-seeds test-others fresh-cases faults ray-faults planted-bugs recipes peers docs lint lint-deploy format wheel lock build-tools cluster-tools test-tools
 
 build: build-tools cluster-tools .venv/installed  ## Release build; leaves .venv/bin/kestrel
 	VIRTUAL_ENV=$(CURDIR)/.venv maturin develop --release --locked
@@ -62,7 +63,13 @@ test-seeds: build test-tools
 test-others: build test-tools $(BIN)/versitygw .venv-deploy/installed
 	$(PYTEST) --numprocesses $(OTHER_WORKERS) $(addprefix --ignore=,$(LOCAL_TESTS) tests/cluster $(SEED_TESTS))
 
-faults: build test-tools  ## The promise check, as root: MINUTES=60 of fresh seeds, or SEEDS=1-200
+# A failure shows its input. The crates that are left out have no property tests.
+fresh-cases: build  ## The property tests, on other cases than `make test` draws: RUNS=10 for ten times as many
+	for run in $$(seq $(RUNS)); do seed=$$(od -An -N4 -tu4 /dev/urandom | tr -d ' '); echo "PROPTEST_RNG_SEED=$$seed"; \
+		PROPTEST_RNG_SEED=$$seed $(CARGO_TEST) --exclude kestrel-scheduler --exclude kestrel-runtime || exit; done
+	KESTREL_EXAMPLES=$$((25 * $(RUNS))) $(PYTEST) --numprocesses $(LOCAL_WORKERS) -m hypothesis $(LOCAL_TESTS)
+
+faults: build test-tools $(if $(SEEDS)$(ONLY_FAULT),,fresh-cases)  ## The promise check, as root: MINUTES=60 of fresh seeds, or SEEDS=1-200
 	python -m tests.faults campaign $(if $(MINUTES),--minutes $(MINUTES)) $(if $(SEEDS),--seeds $(SEEDS))
 
 ray-faults: build test-tools $(BIN)/versitygw  ## The promise check of `knn --ray`, as root: SEEDS=1-100

@@ -2,7 +2,6 @@
 
 import fcntl
 import os
-import tempfile
 from pathlib import Path
 
 from kestrel.cluster.host.layout import is_free
@@ -13,7 +12,8 @@ PORTS = range(61_000, 65_536)
 
 def free_port() -> int:
     """The next free port in turn. All of the machine's tests share the turn, so no two get the same."""
-    path = Path(tempfile.gettempdir(), f"kestrel-test-ports-{os.getuid()}")
+    # Not under TMPDIR, which two runs on one machine may set differently.
+    path = Path("/tmp", f"kestrel-test-ports-{os.getuid()}")
     with open(path, "a+b", buffering=0) as turns:
         fcntl.flock(turns, fcntl.LOCK_EX)
         for _ in PORTS:
