@@ -182,7 +182,7 @@ pub struct Metrics {
     limit_out_of_reach_at: Option<f64>,
     kinds: BTreeMap<Kind, Traffic>,
     copies: u64,
-    /// The copies of state that let another node work on a region.
+    /// The copies of scratch state that let another node work on a region.
     moved_bytes: u64,
     /// What failed attempts have fetched and kept, and on which node. It counts when it is used, or no longer can be.
     kept: BTreeMap<(TaskId, AttemptId), (String, Vec<Read>)>,
@@ -385,7 +385,7 @@ impl Metrics {
     /// Counts a copy of state that lets another node work on its region.
     pub(crate) fn add_move(&mut self, kind: Kind, bytes: u64) {
         self.add_copy(kind, bytes);
-        self.moved_bytes += bytes;
+        self.moved_bytes += if kind.is_durable() { 0 } else { bytes };
     }
 
     /// What all attempts and copies have moved of one kind.
@@ -615,4 +615,21 @@ fn straggler_ratio(timeline: &[Span], workers: u32) -> f64 {
     let busy = || busy_and_end.values().map(|(busy, _)| *busy);
     let mean = busy().sum::<f64>() / busy_and_end.len().max(workers as usize).max(1) as f64;
     if mean > 0.0 { busy().fold(0.0, f64::max) / mean } else { 1.0 }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_copy_of_durable_state_that_a_takeover_finds_leaves_the_count_of_spare_copies() {
+        let spec = serde_json::json!({
+            "k": 1, "dim": 1, "points": 9, "shards": 1, "workers": 2, "worker_threads": 1, "worker_memory_bytes": 1,
+        });
+        let mut metrics = Metrics::new(serde_json::from_value(spec).unwrap());
+        metrics.add_copy(Kind::Answers, 10);
+        metrics.add_move(Kind::Index, 100);
+        metrics.add_move(Kind::Owners, 1000);
+        assert_eq!(metrics.spare_bytes(), 10);
+    }
 }

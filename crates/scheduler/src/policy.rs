@@ -98,6 +98,9 @@ pub const LEND_SECONDS_MIN: f64 = 0.1;
 pub const UNWRITTEN_MARGINS: [f64; 3] = [0.2, 0.15, 0.08];
 /// The least margin, as a share of all bytes. Chosen, to cover the small files that the forecast does not list.
 pub const FORECAST_MARGIN_MIN: f64 = 0.01;
+/// Getting round a slow node leaves room for a loss and for this share of the margin, since the two seldom come in full
+/// together. Chosen; see `journal/bugs/slow-node-spent-the-room-for-a-loss.md`.
+pub const MARGIN_SHARE_BESIDE_LOSS: f64 = 0.5;
 /// Room is kept for the loss of the largest host: for its regions' own bytes again, and for the first of these numbers of
 /// copies of their state; or for up to the second, within [`RESERVE_REPLICATION`]. Simulated: a byte saves more time
 /// after a loss than before.

@@ -99,6 +99,62 @@ fn no_single_fault_takes_a_job_over_a_limit_that_has_room_for_a_lost_host() {
     assert!(overruns.is_empty(), "{overruns:#?}");
 }
 
+/// A node that lags is no loss, and a host may still be lost after it has recovered.
+#[test]
+fn getting_round_a_node_that_lags_leaves_the_room_for_a_lost_host() {
+    let overruns = |(job, model): (usize, Model)| {
+        let mut model = with_room_for_one_loss(model);
+        // As a plan that gives no warning has.
+        let planned =
+            run(&model, &[]).forecast_replication * (1.06 + 1.0 / f64::from(model.regions)).min(2.01);
+        let (limit, mut lags) = (planned.max(model.spec.max_replication.unwrap()), Vec::new());
+        model.spec.max_replication = Some(limit);
+        for (stage, start, node, _) in moments(&model, &run(&model, &[])) {
+            for (trouble, seconds) in
+                [(Trouble::Slow, 5.0), (Trouble::Slow, 15.0), (Trouble::WorkerHangs, 8.0)]
+            {
+                lags.push((stage, Fault { trouble, node, start, end: start + seconds }));
+            }
+        }
+        let overrun = |(stage, lag): (Stage, Fault)| {
+            let (_, start, node, _) = moments(&model, &run(&model, &[lag])).pop().unwrap();
+            let report = run(&model, &[lag, Fault { start, ..forever(Trouble::Destroy, node) }]);
+            let (replication, seconds) = (report.replication, lag.end - lag.start);
+            (replication > limit).then(|| {
+                format!(
+                    "job {job}, {:?} in {stage:?} for {seconds:.0} s: {replication:.2} > {limit:.2}",
+                    lag.trouble
+                )
+            })
+        };
+        lags.into_par_iter().filter_map(overrun).collect::<Vec<_>>()
+    };
+    let overruns: Vec<_> = few_regions().into_par_iter().enumerate().flat_map(overruns).collect();
+    assert!(overruns.is_empty(), "{overruns:#?}");
+}
+
+/// Each of the two regions is in a rack of its own, so the loss of a rack may repeat half of the job's bytes.
+#[test]
+fn a_late_task_gets_a_duplicate_only_beside_the_room_for_a_lost_rack() {
+    let duplicates = |limit| {
+        let mut model = Model::clustered(6, 2).with_direct_exchange();
+        (model.hardness, model.spec.max_replication) = (3.0, Some(limit));
+        let in_racks = |faults: &[Fault]| {
+            let mut world = World::in_racks(&model, 1, 2, 0);
+            world.machines.is_lifelike = true;
+            world.run(faults).unwrap()
+        };
+        let calm = in_racks(&[]);
+        let (_, start, node, _) = moments(&model, &calm)[0];
+        let report =
+            in_racks(&[Fault { trouble: Trouble::WorkerHangs, node, start: start + 1.0, end: start + 9.0 }]);
+        let room = limit - report.replication;
+        assert!(room > calm.replication / 2.0, "{room} is left under a limit of {limit}");
+        report.timeline.iter().filter(|span| span.task.stage == Stage::Home).count() - 2
+    };
+    assert_eq!([2.5, 2.7, 3.5].map(duplicates), [0, 0, 1]);
+}
+
 /// A job of six regions with room for one loss, and when its last stage begins.
 fn tight_job(parts: u32) -> (Model, f64) {
     let mut model = if parts > 1 { Model::with_parts(0, 6, 12, 6, parts) } else { Model::clustered(6, 6) };
