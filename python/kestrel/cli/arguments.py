@@ -194,18 +194,14 @@ def add_cluster_command(commands, name: str, run, summary: str, description: str
     return parser
 
 
-def connect(arguments: argparse.Namespace, *, gated: bool = True):
-    """The configuration and the etcd of the cluster that the arguments name.
-
-    It refuses a catalog that may have been replaced. A command that sees to that itself need not be `gated`.
-    """
+def connect(arguments: argparse.Namespace):
+    """The configuration and the etcd of the cluster that the arguments name. See `restore.gate` for what it refuses."""
     from kestrel.cluster import etcd
     from kestrel.cluster.config import Config
     from kestrel.cluster.restore import gate
 
     config = Config.load(arguments.cluster)
-    catalog = etcd.connect(config)
-    return config, gate.passed(config, catalog) if gated else catalog
+    return config, gate.passed(config, etcd.connect(config))
 
 
 def add_result_argument(parser: argparse.ArgumentParser) -> None:
