@@ -13,7 +13,7 @@ In the simulation of the skewed job on 100 machines, losing ten in turn made it 
 | Who inherits? | A node with the fewest large regions, and then the least work. Its regions get scouts as lost ones do. | Least work alone, which can give one node three regions' undivided tasks. |
 | The limit on replication? | As after a loss: it comes first for one host, and time comes first from the second on. A drain waits for room. | Always copying. At `match` a region has about three times its input to hand over, and the plan keeps room only for making it again, at under two. |
 | Stored files? | Only last copies move. Repair and the removal of spare copies stop counting on a node once it has given notice. | Draining on every SIGTERM, which would copy a host's disk at each restart. |
-| A stop of the whole cluster? | Nothing is handed over once fewer than half of the hosts stay. | A command of its own, which `systemctl stop` would not know of. |
+| A stop of the whole cluster? | SIGINT or `kestrel down`: see [when a host leaves](when-a-host-leaves.md). | Inferring it once fewer than half of the hosts stay. That was built, and lost data. |
 | Receipts? | The node copies its own as it goes. | Trusting the mirror, which is in the same copyset of four and may leave next. A later coordinator would then run those tasks again. |
 
 The losing options were judged by reasoning, and not built.

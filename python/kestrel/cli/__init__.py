@@ -118,6 +118,9 @@ def _as_utf8(error: UnicodeEncodeError) -> tuple[bytes, int]:
 
 def main(argv: list[str] | None = None) -> int:
     """Runs one command. With KESTREL_TRACEBACK set, errors keep their tracebacks."""
+    if argv is None and sys.argv[1:2] in (["host"], ["node"]):
+        # SIGTERM is their notice. It waits until they have loaded and can take it.
+        signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGTERM])
     # Commands have threads of their own, and OpenBLAS's would spin on every core as NumPy loads.
     os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
     arguments = _parser().parse_args(argv)

@@ -13,7 +13,7 @@ from typing import NamedTuple
 from kestrel import _native
 from kestrel.cluster import membership
 from kestrel.cluster.catalog import catalog, keys
-from kestrel.cluster.catalog.copies import ListedFile
+from kestrel.cluster.catalog.copies import CopyList
 from kestrel.cluster.catalog.manifest import DurableFile
 from kestrel.cluster.etcd import Etcd
 from kestrel.cluster.failures import is_loss
@@ -53,9 +53,8 @@ class Finding(NamedTuple):
 class CopyCheck:
     """Counts a copy only once it has been read through, or made, by way of this object. Threads may share it."""
 
-    def __init__(self, client: _native.StoreClient, copier: _native.StoreClient | None = None) -> None:
-        """`copier` makes the copies, if those may take longer than a read by `client`."""
-        self._reader, self._copier = client, copier or client
+    def __init__(self, client: _native.StoreClient) -> None:
+        self._client = client
         #: Each a node, its incarnation and a path. A node that has joined again may have another disk.
         self._good: set[tuple[str, int, str]] = set()
         #: The nodes that are not asked again until `forget_failures`: to read a copy, and to take one.
@@ -95,7 +94,7 @@ class CopyCheck:
         if node.name in self._silent:
             return Verdict.UNKNOWN
         try:
-            if self._reader.verify(node.peer, path).checksum != file.checksum:
+            if self._client.verify(node.peer, path).checksum != file.checksum:
                 return Verdict.LOST
         except _native.StoreError as error:
             if is_loss(error):
@@ -124,7 +123,7 @@ class CopyCheck:
 
     def make_safe(
         self,
-        listed: ListedFile,
+        listed: CopyList,
         rule: Redundancy,
         staying: Mapping[str, Member],
         leaving: Sequence[Member] = (),
@@ -150,12 +149,12 @@ class CopyCheck:
                     self._refusing.discard(targets[0].name)  # The fault was the sources'.
         return good
 
-    def _add_copy(self, listed: ListedFile, sources: Iterable[Member], target: Member) -> bool:
+    def _add_copy(self, listed: CopyList, sources: Iterable[Member], target: Member) -> bool:
         """Has `target` fetch the file, and lists it. False if it does not take it."""
         if not self.may_take(target) or not listed.prepare(target):
             return False
         try:
-            self._copier.copy(target.peer, str(listed), listed.checksum, [source.peer for source in sources])
+            self._client.copy(target.peer, str(listed), listed.checksum, [source.peer for source in sources])
         except _native.StoreError as error:
             self.note_refusal(target, error)
             return False

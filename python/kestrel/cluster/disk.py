@@ -44,6 +44,10 @@ class Disk:
             log.warning("cannot list %s: %s", folder, error)
             return {}
 
+    def checksum(self, file: str) -> str | None:
+        """From its footer alone. None if the file is missing or corrupt."""
+        return next((found.checksum for found in self._folder.list(file)), None)
+
     def size(self, file_or_folder: str) -> int:
         """In bytes; 0 if it is not here."""
         return sum(file.bytes for file in self._folder.list(file_or_folder))
@@ -60,9 +64,9 @@ class Disk:
                 ages += [file.age_seconds for file in self._folder.list(folder)]
         return max(ages)
 
-    def read(self, file: str) -> bytes:
-        """A whole file, checked against its own checksum."""
-        return self._folder.get(file)
+    def read(self, file: str, checksum: str | None = None) -> bytes:
+        """A whole file, checked against `checksum` or else its own."""
+        return self._folder.get(file, checksum)
 
     def examine(self, folder: str, file: DurableFile) -> State:
         """Reads every byte from the disk itself."""

@@ -29,7 +29,7 @@ from kestrel.cluster.repair import inventory, maintenance, notice
 from kestrel.cluster.repair.disk_probe import DiskProbe
 from kestrel.cluster.restore import backup, witness
 from kestrel.cluster.restore.enrolment import Enrolment
-from kestrel.core.background import keep_running, stop_on_signals
+from kestrel.core.background import keep_running
 from kestrel.core.files import write_durably
 from kestrel.core.system import allow_many_connections
 from kestrel.errors import ConflictError, UnavailableError
@@ -37,7 +37,7 @@ from kestrel.errors import ConflictError, UnavailableError
 log = logging.getLogger(__name__)
 
 #: A node whose disk has failed leaves within this time, even if saying why hangs on that disk.
-_NOTICE_SECONDS = 3
+_FAULT_SECONDS = 3
 #: How long each step of joining waits for a busy etcd. To begin again would only give it more to do.
 _JOIN_BUSY_SECONDS = 20
 #: The pause after a failure to join doubles, until all the nodes together would try 50 times a second.
@@ -65,11 +65,13 @@ class NodeProcess:
         self._context: Context | None = None
         self._probe = DiskProbe(config, self._node)
         self._enrolment = Enrolment(config, self._node)
-        #: The fault of its disk that the node has made known, and the lease of that notice.
-        self._notice: tuple[str, Session] | None = None
+        #: The fault of its disk that the node has made known, and the lease of that record.
+        self._failing: tuple[str, Session] | None = None
+        self._notice = notice.Notice(self._registry, name, [self._node])
+        self._stop = self._notice.stop
 
     def run(self) -> None:
-        """Returns on SIGINT, or on SIGTERM once it has handed over."""
+        """Returns on SIGINT, or on SIGTERM once it has handed over. Raises if its notice runs out first."""
         config, node, registry = self._config, self._node, self._registry
         if registry.lock(node.name) is None:
             raise ConflictError(f"{node.name} is already running here")
@@ -77,13 +79,13 @@ class NodeProcess:
             os.setpgid(0, 0)
         log_to_stderr()
         allow_many_connections()
-        self._stop = stop_on_signals(self._hand_over, config.settings.notice_seconds)
-        # Only now, since the supervisor takes these notes to mean that it may pass on a SIGTERM.
         registry.record(node.name, os.getpid(), control_hosts=[host.name for host in config.control_hosts])
+        self._notice.listen()
         self._all_cores = os.sched_getaffinity(0)
         self._ensure_supervisor()
         if not markers.settle(registry, node.dir, [node.name], self._stop):
-            return self._release_supervisor()
+            self._release_supervisor()
+            return self._notice.check()
         confine(config, node.name)
         fence = Fence.of_host(config, node.host, [node.name])
         self._etcd = connect(config, patience=3, fence=fence)
@@ -116,17 +118,9 @@ class NodeProcess:
         finally:
             self._stop.set()
             self._store.stop()
-            self._withdraw_notice()
+            self._withdraw_fault()
             self._release_supervisor()
-
-    def _hand_over(self) -> None:
-        """A node that is no member hands over as soon as it has joined. One that never had a file need not."""
-        while not (self._stop.is_set() or self._probe.fault()):
-            if not (self._context or any(self._node.dir.glob("files/*"))):
-                return
-            if self._context and not self._context.stop.is_set() and notice.hand_over(self._context):
-                return
-            self._stop.wait(0.1)
+        self._notice.check()
 
     def _open_store(self) -> _native.StoreServer:
         node, secrets = self._node, self._config.secrets
@@ -182,6 +176,8 @@ class NodeProcess:
                 "task_format": _native.TASK_FORMAT,
                 "file": proposal.digest,
             }
+            leaving, same_notice = notice.for_joining(etcd, self._registry, node.name)
+            record |= leaving
             # The lease shows that this is still the catalog to which the node has reported its orphans.
             joins = [Put(NODES + node.name, record, context.session.id), Delete(keys.unheard(node.name))]
             same_era = (
@@ -191,12 +187,12 @@ class NodeProcess:
             key = NODES + node.name
             joins.append(Delete(FAILING + node.name))
             (joined,) = etcd.txn(
-                [Absent(key), *same_era], [*joins, Get(key)], [Get(key)], idempotent=True
+                [Absent(key), same_notice, *same_era], [*joins, Get(key)], [Get(key)], idempotent=True
             ).reads
             if not joined or joined[0].lease != context.session.id:
                 return
             self._context, etcd.patience_while_busy = context, 0
-            self._withdraw_notice()
+            self._withdraw_fault()
             log.info("%s has joined, at %s", node.name, node.endpoint)
             context.membership.members()  # Opened here, so that the services share one watch.
             keep_running("topology", lambda: self._enrolment.follow(context), context.stop)
@@ -209,7 +205,7 @@ class NodeProcess:
                     return
                 if (fault := probe.fault()) or probe.doubts != doubts:
                     context.stop.set()
-                    threading.Timer(_NOTICE_SECONDS, context.session.close).start()
+                    threading.Timer(_FAULT_SECONDS, context.session.close).start()
                     self._sit_out(fault or "it failed for a moment")
                     return
             log.warning("%s lost its lease, and joins again", node.name)
@@ -225,25 +221,25 @@ class NodeProcess:
         node, etcd = self._node, self._etcd.anew()
         self._serving = False
         self._store.salvage()
-        if self._notice and self._notice[1].lost:
-            self._withdraw_notice()
-        known, session = self._notice or ("", Session(etcd, self._config.settings.lease_seconds))
-        self._notice = known, session
+        if self._failing and self._failing[1].lost:
+            self._withdraw_fault()
+        known, session = self._failing or ("", Session(etcd, self._config.settings.lease_seconds))
+        self._failing = known, session
         if fault != known:
             etcd.put(
                 FAILING + node.name,
                 {"endpoint": node.endpoint, "pid": os.getpid(), "fault": fault},
                 session.id,
             )
-            self._notice = fault, session
+            self._failing = fault, session
             # From another thread, since the log may be on the same disk.
             words = "the copies of %s do not count until its disk proves itself: %s", node.name, fault
             threading.Thread(target=log.error, args=words, daemon=True).start()
 
-    def _withdraw_notice(self) -> None:
-        if self._notice:
-            self._notice[1].close()
-            self._notice = None
+    def _withdraw_fault(self) -> None:
+        if self._failing:
+            self._failing[1].close()
+            self._failing = None
 
     def _set_serving(self, serving: bool) -> None:
         self._serving = serving
@@ -285,11 +281,17 @@ class NodeProcess:
             registry.start_kestrel("supervisor", "host", "--name", registry.host.name, "--no-nodes")
 
     def _watch_supervisor(self) -> None:
-        if supervisor := self._registry.find("supervisor"):
-            supervisor.wait(60)
+        if (supervisor := self._registry.find("supervisor")) and supervisor.wait(60) and self._has_notice():
+            os.kill(
+                os.getpid(), signal.SIGTERM
+            )  # It has died during its notice, so the node takes that over.
         self._registry.reap()
         if not self._stop.wait(0.5):
             self._ensure_supervisor()
+
+    def _has_notice(self) -> bool:
+        here = self._context and self._context.membership.members().get(self._node.name)
+        return bool(here and here.notice_seconds) and not self._stop.is_set()
 
     def _release_supervisor(self) -> None:
         """The last node to leave stops a supervisor that a node started."""
@@ -300,5 +302,5 @@ class NodeProcess:
         )
         is_last = not any(process.alive and "leaving" not in notes for process, notes in nodes)
         if is_last and (found := registry.recall("supervisor")) and not found[1]["linger"]:
-            found[0].signal(signal.SIGTERM)
+            found[0].signal(signal.SIGINT, alone=True)
             found[0].wait(10)

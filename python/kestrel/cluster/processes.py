@@ -18,6 +18,7 @@ import re
 import shutil
 import subprocess
 import sys
+import threading
 from collections.abc import Iterator, Mapping, Sequence
 from logging.handlers import QueueHandler, QueueListener
 from pathlib import Path
@@ -29,6 +30,7 @@ from kestrel.core.files import write_private
 from kestrel.core.system import Process
 
 LOG_BYTES_MAX = 16 << 20
+_LOG_FORMAT = logging.Formatter("%(asctime)s %(levelname)s %(name)s: %(message)s")
 #: Ray's processes stop while a write to their log waits, and the whole cluster may depend on this host's.
 _LOGGED_OFF_THE_DISK = ("head", "launcher", "raylet")
 #: Becomes the command that follows once it reads a line, and ends if its parent dies before writing one.
@@ -202,7 +204,7 @@ def log_to_stderr(*, without_waiting: bool = False) -> None:
     `without_waiting` leaves the writing to a thread of its own, for a process that must go on beside a stuck disk.
     """
     handler = logging.StreamHandler(sys.stderr)
-    handler.setFormatter(logging.Formatter("%(asctime)s %(levelname)s %(name)s: %(message)s"))
+    handler.setFormatter(_LOG_FORMAT)
     if without_waiting:
         writer = QueueListener(queue.SimpleQueue(), handler)
         writer.start()
@@ -212,6 +214,19 @@ def log_to_stderr(*, without_waiting: bool = False) -> None:
     logger.handlers, logger.propagate = [handler], False
     logger.setLevel(logging.INFO)
     logging.raiseExceptions = False
+
+
+def copy_log(logger: logging.Logger, path: Path) -> None:
+    """Has `logger` also append to another process's log, from a thread of its own, since that disk may be stuck."""
+    lines: queue.SimpleQueue[logging.LogRecord] = queue.SimpleQueue()
+
+    def write() -> None:
+        with contextlib.suppress(OSError), open(path, "a", buffering=1) as file:
+            while True:
+                print(_LOG_FORMAT.format(lines.get()), file=file)
+
+    threading.Thread(target=write, name="log", daemon=True).start()
+    logger.addHandler(QueueHandler(lines))
 
 
 def confine(config: Config, node: str) -> list[int]:

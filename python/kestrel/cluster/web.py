@@ -248,15 +248,6 @@ class NoAnswer(UnavailableError):
     """The server was not reached, or said nothing."""
 
 
-def is_listening(address: tuple[str, int]) -> bool:
-    """Whether a server runs there. Its machine answers for it, however busy it is."""
-    with contextlib.suppress(OSError):
-        if ip := last_address(address[0]):
-            socket.create_connection((ip, address[1]), FETCH_SECONDS).close()
-            return True
-    return False
-
-
 def fetch(
     config: Config,
     address: tuple[str, int],

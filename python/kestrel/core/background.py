@@ -3,7 +3,6 @@
 from __future__ import annotations
 
 import logging
-import signal
 import threading
 from collections.abc import Callable
 
@@ -30,31 +29,3 @@ def keep_running(
                 stop.wait(1)
 
     threading.Thread(target=loop, name=name, daemon=True).start()
-
-
-def stop_on_signals(hand_over: Callable[[], None], seconds: float) -> threading.Event:
-    """An event that SIGINT sets at once, and SIGTERM when `hand_over` has returned or has had `seconds`.
-
-    Call it from the main thread.
-    """
-    stop, first = threading.Event(), threading.Lock()
-
-    def leave() -> None:
-        try:
-            hand_over()
-        except (KestrelError, OSError) as error:
-            log.warning("cannot hand over: %s", error)
-        finally:
-            stop.set()
-
-    def end(number: int) -> None:
-        if number == signal.SIGTERM and seconds:
-            if first.acquire(blocking=False):
-                threading.Thread(target=leave, name="hand-over", daemon=True).start()
-            stop.wait(seconds)
-        stop.set()
-
-    for number in (signal.SIGTERM, signal.SIGINT):
-        # From another thread, because the interrupted one may be holding the event's lock.
-        signal.signal(number, lambda got, _: threading.Thread(target=end, args=[got], daemon=True).start())
-    return stop

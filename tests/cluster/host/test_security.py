@@ -9,6 +9,7 @@ import http.client
 import itertools
 import json
 import shutil
+import signal
 import socket
 import ssl
 import subprocess
@@ -399,7 +400,7 @@ def test_after_a_rotation_every_port_refuses_the_old_credentials(start_machines,
 
     assert cluster.kestrel("rotate", cluster.dir, check=False).returncode == ConflictError.exit_code
     for child in cluster.children:
-        child.terminate()
+        child.send_signal(signal.SIGINT)
     for child in cluster.children:
         child.wait()
     cluster.kestrel("rotate", cluster.dir)

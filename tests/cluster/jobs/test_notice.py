@@ -181,11 +181,9 @@ def test_no_batch_is_acknowledged_on_a_host_that_gave_notice_during_its_ingest(r
     assert not [file for file in Manifest.decode(manifest.value).files if node in file.nodes]
 
 
-def test_a_stop_of_all_hosts_waits_for_no_job_and_nor_does_an_interrupt(rig, points):
+def test_a_stop_of_all_hosts_waits_for_no_job(rig, points):
     client, held = run_until(rig, "stopped", "home", *points.options)
-    *others, last = rig.config.hosts
-    assert have_ended(signal_hosts(rig, signal.SIGINT, last))
-    assert have_ended(signal_hosts(rig, signal.SIGTERM, *others))
+    assert have_ended(signal_hosts(rig, signal.SIGINT, *rig.config.hosts))
     held.unlink()
     client.kill()
     client.communicate()

@@ -35,18 +35,6 @@ class Listed(Protocol):
         """Takes note of a new copy."""
 
 
-class ListedFile(Listed, Protocol):
-    """One whose copies can be read back."""
-
-    @property
-    def folder(self) -> str:
-        """Where it lies."""
-
-    @property
-    def file(self) -> DurableFile:
-        """What it must be."""
-
-
 @dataclass
 class CopyList:
     """Read it *before* looking at any disk: a change then vouches for all that was seen in between."""

@@ -15,9 +15,7 @@ import os
 import shutil
 import signal
 import socket
-import threading
 import time
-from collections.abc import Iterable
 
 from kestrel.cluster import web
 from kestrel.cluster.config import Config, Host
@@ -33,9 +31,10 @@ from kestrel.cluster.host.etcd_supervisor import EtcdSupervisor
 from kestrel.cluster.host.ray_host import RayHost
 from kestrel.cluster.names import last_address
 from kestrel.cluster.processes import ProcessRegistry, log_to_stderr
+from kestrel.cluster.repair.notice import Notice
 from kestrel.cluster.restore import enrolment
-from kestrel.core.background import keep_running, stop_on_signals
-from kestrel.core.system import Process, allow_many_connections
+from kestrel.core.background import keep_running
+from kestrel.core.system import allow_many_connections
 from kestrel.errors import ConflictError
 
 log = logging.getLogger(__name__)
@@ -78,13 +77,15 @@ class HostSupervisor:
         self._nodes = [node.name for node in config.nodes_on(host)]
         self._with_nodes, self._linger = with_nodes, with_nodes or linger
         self._started: dict[str, float] = {}
-        self._is_leaving = False
-        #: Held while nodes are started, and set once that has first been done.
-        self._starting, self._has_begun = threading.Lock(), threading.Event()
+        self._notice = Notice(self._registry, "supervisor", config.nodes_on(host))
+        self._stop = self._notice.stop
         self._frozen: collections.Counter[str] = collections.Counter()
 
     def run(self) -> None:
-        """Stops everything on the host and returns: on SIGINT, or on SIGTERM once its nodes have handed over."""
+        """Stops everything on the host and returns: on SIGINT, or on SIGTERM once it has handed over.
+
+        Raises `UnavailableError` if its notice runs out while it may have last copies.
+        """
         registry = self._registry
         if registry.lock() is None:
             raise ConflictError(f"{registry.host.name} is already running here")
@@ -96,7 +97,7 @@ class HostSupervisor:
         registry.record("supervisor", os.getpid(), linger=self._linger)
         log_to_stderr(without_waiting=True)  # It may hold the lease of Ray's head.
         allow_many_connections()
-        self._stop = stop_on_signals(self._give_notice, self._config.settings.notice_seconds)
+        self._notice.listen()
         for name in RAY_PROCESSES:  # A dead supervisor's. Its etcd is adopted.
             registry.kill(name)
         try:
@@ -109,10 +110,7 @@ class HostSupervisor:
             credentials.take_up(registry)
             self._start_services()
             for tick in itertools.count():
-                with self._starting:
-                    if not self._is_leaving:
-                        self._start_nodes(first=tick == 0)
-                self._has_begun.set()
+                self._start_nodes(first=tick == 0)
                 registry.reap()
                 if tick % 4 == 0:
                     self._replace_frozen()
@@ -126,6 +124,7 @@ class HostSupervisor:
         finally:
             self._stop.set()
             self._stop_everything()
+            self._notice.check()
 
     def _start_services(self) -> None:
         registry, settings, stop = self._registry, self._config.settings, self._stop
@@ -196,37 +195,13 @@ class HostSupervisor:
                 log.warning("killing %s, which is frozen", name)
                 process.signal()
 
-    def _signal_nodes(self, number: signal.Signals, names: Iterable[str]) -> list[Process]:
-        """Returns those that it has signalled. A node that is already leaving may be waiting for this supervisor."""
-        found = filter(None, map(self._registry.recall, names))
+    def _stop_everything(self) -> None:
+        registry = self._registry
+        # A node that is already leaving may be waiting for this supervisor.
+        found = filter(None, map(registry.recall, self._nodes))
         nodes = [process for process, notes in found if "leaving" not in notes]
         for process in nodes:
-            process.signal(number, alone=True)
-        return nodes
-
-    def _give_notice(self) -> None:
-        """The nodes need the host's other servers until they have handed over."""
-        seconds, untold, told = self._config.settings.notice_seconds, set(self._nodes), []
-        if self._with_nodes:
-            self._has_begun.wait(seconds)
-        with self._starting:
-            self._is_leaving = True
-        while untold and not self._stop.is_set():
-            loading = set(filter(self._is_loading, untold))
-            told += self._signal_nodes(signal.SIGTERM, untold - loading)
-            if untold := loading:
-                self._stop.wait(TICK_SECONDS)
-        for process in told:
-            if not process.paused:
-                process.wait(seconds)
-
-    def _is_loading(self, node: str) -> bool:
-        """Whether SIGTERM would end it at once. A node adds notes to its record when it can take notice."""
-        found = self._registry.recall(node)
-        return bool(found and not found[1] and found[0].alive and not found[0].paused)
-
-    def _stop_everything(self) -> None:
-        registry, nodes = self._registry, self._signal_nodes(signal.SIGINT, self._nodes)
+            process.signal(signal.SIGINT, alone=True)
         for process in nodes:
             process.wait(3)
         for name in RAY_PROCESSES:

@@ -2,8 +2,9 @@
 
 from __future__ import annotations
 
+import math
 from collections import defaultdict
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 
 from kestrel import _native
 from kestrel.cluster import membership
@@ -14,8 +15,10 @@ from kestrel.cluster.context import Context
 from kestrel.cluster.etcd import Clause
 from kestrel.cluster.jobs.progress import outline
 from kestrel.cluster.membership import NODES_ASKED_AT_ONCE
+from kestrel.cluster.redundancy import Redundancy
 from kestrel.cluster.repair.health import silent_members
 from kestrel.core.parallel import in_parallel
+from kestrel.runtime.failure_detector import FailureDetector
 from kestrel.runtime.member import Member
 
 _SPANS_MIN, _SPANS_MAX = 1_000, 25_000
@@ -39,6 +42,19 @@ _DETAILS = (
     "duplicate_groups",
     "repeats",
 )
+
+
+def wait_for_hosts_that_stay(
+    context: Context, detector: FailureDetector, is_over: Callable[[], bool]
+) -> None:
+    """Waits while so many hosts have notice that no commit can succeed. Each refusal would count against the job."""
+    while not (is_over() or context.stop.is_set()):
+        members = [live.member for live in detector.live_nodes().values()]
+        staying = [member for member in members if not member.notice_seconds]
+        has_notice = any(0 < member.notice_seconds < math.inf for member in members)
+        if not has_notice or Redundancy.of(members).is_met(staying):
+            return
+        context.stop.wait(0.2)
 
 
 def have_vanished(

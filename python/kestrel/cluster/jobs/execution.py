@@ -23,13 +23,12 @@ from kestrel.cluster.errors import Garbled
 from kestrel.cluster.etcd import Clause, Entry, Get, Leadership, Modified, Put, request_bytes_max
 from kestrel.cluster.jobs import disk_room, question, replacement, resumption, sizing, staffing
 from kestrel.cluster.jobs.client import queue_writes
-from kestrel.cluster.jobs.commit import commit_writes, have_vanished
+from kestrel.cluster.jobs.commit import commit_writes, have_vanished, wait_for_hosts_that_stay
 from kestrel.cluster.jobs.early_check import EarlyCheck
 from kestrel.cluster.jobs.input_report import describe_input
 from kestrel.cluster.jobs.kept_copies import secure_kept_columns
 from kestrel.cluster.jobs.progress import Publisher
 from kestrel.cluster.jobs.repeated_keys import RepeatedKey, TurnEnded, refuse_repeated_keys
-from kestrel.cluster.membership import is_unchanged
 from kestrel.cluster.redundancy import Redundancy
 from kestrel.cluster.restore import completeness, labels
 from kestrel.core.result_format import id_of, with_id_type
@@ -363,8 +362,8 @@ class Execution:
     ) -> None:
         """The one step that makes a result exist. The schedule has confirmed each file on enough live hosts and racks.
 
-        If a holder has left or restarted since, or the rule has changed, etcd refuses. If one has lost a file, it is
-        not asked. The job is then still running, so the coordinator takes it up again, and makes the missing copies.
+        If a holder has left, restarted or given notice since, or the rule has changed, etcd refuses. If one has lost a file,
+        it is not asked. The job is then still running, so the coordinator takes it up again, and makes the missing copies.
         """
         owner = replacement.original(self._etcd, job) if job.replaces else job
         store = self._detector.store
@@ -399,7 +398,7 @@ class Execution:
         keepers = secure_kept_columns(self._context, store, snapshot, is_over)
         if keepers is None:
             return None
-        holders_stay = list(map(is_unchanged, holders := holders | keepers))
+        holders_stay = membership.can_be_relied_on(self._etcd, holders := holders | keepers)
         conditions = self._guards(job) + catalog.is_open(job.folder) + holders_stay + rule_stays
         is_whole = not have_vanished(self._context, self._detector.store, job.folder, files, holders)
         _native.failpoint("commit.after_last_look")
@@ -407,6 +406,8 @@ class Execution:
         is_committed = is_whole and self._etcd.txn(conditions, writes).succeeded
         _native.failpoint("commit.after")
         log.info("job %s: %s", job.id, "committed" if is_committed else "the commit was refused")
+        if not is_committed:
+            wait_for_hosts_that_stay(self._context, self._detector, is_over)
 
     def fail(self, job: Job, reason: str, *, unpins: bool = False, suspends: bool = False) -> None:
         """Records why the job failed, and gives its folder up to garbage collection, or `suspends` it."""

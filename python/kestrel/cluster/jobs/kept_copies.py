@@ -40,8 +40,9 @@ def secure_kept_columns(
         places = [(folder, file) for folder, files in located.items() for file in files if not is_shard(file)]
         check, rule = CopyCheck(store), Redundancy.of(members.values())
         holders = _confirmed(store.impatient(timeout=_SILENCE_SECONDS), check, places, members)
-        if not (short := [place for place in places if not rule.is_met(holders[place])]):
-            return {holder for each in holders.values() for holder in each}
+        staying = {place: [each for each in holders[place] if not each.notice_seconds] for place in places}
+        if not (short := [place for place in places if not rule.is_met(staying[place])]):
+            return {holder for each in staying.values() for holder in each}
         if fewest is None or len(short) < fewest:
             fewest, since = len(short), time.monotonic()
         elif time.monotonic() > since + context.config.settings.stall_seconds:

@@ -1,132 +1,268 @@
-"""Sees to it that each durable file of a node with notice is read back from a node that stays.
+"""Has each sealed file on the disk of a node with notice read back by a host that stays.
 
-One such copy is enough. The rest is left to repair, so that a restart copies nothing. The node that has it may get
-notice in turn, and then does the same: it lists its files after its notice, and is given no more from then on.
+The disk says which files there are, and they are sent straight from it, so the node need not run. The catalog can only
+excuse a folder, by having given it up. One copy is enough: the rest is left to repair, so that a restart copies nothing.
+The host that has it may get notice in turn. It lists its own disk only once nobody can come to rely on it any more.
 """
 
 import contextlib
+import logging
 import os
 import random
+import threading
 import time
+from collections import defaultdict
 from collections.abc import Callable, Iterator
+from pathlib import Path
+from typing import Any, NamedTuple
 
+from kestrel import _native
 from kestrel.cluster import membership
-from kestrel.cluster.catalog.copies import CopyList, ListedFile, Overtaken
-from kestrel.cluster.catalog.manifest import DurableFile
-from kestrel.cluster.context import Context
+from kestrel.cluster.catalog import keys
+from kestrel.cluster.catalog.copies import CopyList, Overtaken
+from kestrel.cluster.catalog.manifest import DurableFile, Manifest
+from kestrel.cluster.config import CATALOG_ID_FILE, Config, Node
 from kestrel.cluster.copy_check import ONE_COPY, CopyCheck, Verdict
 from kestrel.cluster.disk import Disk
-from kestrel.cluster.membership import has_stayed, present
+from kestrel.cluster.errors import ConfigError
+from kestrel.cluster.etcd import Etcd, Get
+from kestrel.cluster.failures import is_loss
+from kestrel.cluster.membership import present
+from kestrel.cluster.redundancy import Redundancy
 from kestrel.cluster.repair import health
-from kestrel.cluster.repair.held_orphans import HeldOrphans, OrphanCopies
-from kestrel.core.parallel import in_parallel
+from kestrel.cluster.restore import labels
+from kestrel.core.parallel import FILES_AT_ONCE
 from kestrel.runtime.member import Member
 
-#: The shares of the notice for which one read, and one copy, may hold the node up. A stuck disk would take all of it.
-_READ_SHARE, _COPY_SHARE = 0.2, 0.5
+#: The shares of the notice for which another host's read, and its write, are waited for. A stuck disk would take all of it.
+_READ_SHARE, _WRITE_SHARE = 0.2, 0.5
 #: After so long it looks again at which files are the most urgent, since more hosts may have got notice.
 _ROUND_SECONDS = 1.0
 
-#: A folder, and one of its files.
-_File = tuple[str, DurableFile]
+#: Gives the nodes that can take over, as they are at that moment.
+_Staying = Callable[[], dict[str, Member]]
+#: A folder's label, if it has one, and whether it is known to have been sealed.
+_Papers = tuple[dict[str, Any] | None, bool]
+
+
+class _Held(NamedTuple):
+    """A sealed file on the disk. `file.nodes` are those that may have it too."""
+
+    folder: str
+    file: DurableFile
+    #: The catalog has no list of its copies.
+    is_orphan: bool
+
+    @property
+    def path(self) -> str:
+        return self.file.path(self.folder)
 
 
 class LastCopies:
-    """`staying` gives the nodes that can take over, as they are at that moment."""
+    """One disk's. It keeps what it has shown from one pass to the next, whichever catalog answers."""
 
-    def __init__(self, context: Context, staying: Callable[[], dict[str, Member]]) -> None:
-        self._context, self._etcd, self._staying = context, context.etcd, staying
-        client, seconds = context.config.store_client(), context.config.settings.notice_seconds
-        self._client = client
-        self._check = CopyCheck(
-            client.impatient(timeout=_READ_SHARE * seconds), client.impatient(timeout=_COPY_SHARE * seconds)
-        )
-        #: By path, the other node that has read each file back.
+    def __init__(self, config: Config, node: Node, log: logging.Logger) -> None:
+        self._config, self._node, self._log = config, node, log
+        #: Why the disk may not go yet, in words. Empty once every file has been shown to be safe.
+        self.risk = f"the files of {node.name} were not checked, as etcd or the disk gave no answer"
+        #: By path, the node that has read each file back.
         self._keepers: dict[str, Member] = {}
-        #: The paths of which this node has no good copy to give.
+        #: The paths of which this disk has no good copy to give.
         self._lacking: set[str] = set()
-        self._orphans = HeldOrphans(
-            client.impatient(timeout=_READ_SHARE * seconds), self._etcd, Disk(context.node.dir)
-        )
-        self._orphan_folders: set[str] = set()
 
-    def send(self) -> bool:
-        """Makes a fresh pass over the node's files. True if it found them all safe, and so had nothing to do."""
-        files = self._held()
-        random.shuffle(files)  # Two holders that leave together then share the work.
-        self._keepers = {
-            path: keeper
-            for folder, file in files
-            if (keeper := self._keepers.get(path := file.path(folder))) and keeper.name in file.nodes
-        }
-        if not self._unsafe(files):
-            # Two nodes that have not yet heard of each other's notice must not both count on the other.
-            return self._etcd.txn(membership.can_be_relied_on(self._etcd, self._keepers_now())).succeeded
-        self._check.forget_failures()
-        # A ping proves no copy good. But it quickly shows which files cannot wait until the rest have been read.
-        partners = present({node for _, file in files for node in file.nodes}, self._staying())
-        self._check.note_silence(health.silent_members(self._client, {each.name: each for each in partners}))
-        while (urgent := self._unsafe(files)) and not self._context.stop.is_set():
-            outcomes = zip(urgent, in_parallel(self._make_safe, _for_one_round(urgent)), strict=False)
-            put_off = {each for each, is_done in outcomes if not is_done}
-            files = [each for each in files if each not in put_off]
+    def is_disk_empty(self) -> bool:
+        """That alone needs no catalog to tell."""
+        with contextlib.suppress(OSError):
+            return not _names_in(self._node.dir / "files")
         return False
 
-    def _held(self) -> list[_File]:
+    def hand_over(self, etcd: Etcd, staying: _Staying, here: Member | None) -> None:
+        """Makes a pass over the disk, and sets `risk`. The node's notice must be in the catalog already."""
+        shelf, client = _Shelf(etcd, self._node), self._config.store_client()
+        files = list(shelf.files())
+        random.shuffle(files)  # Two holders that leave together then share the work.
+        self._keepers = {each.path: self._keepers[each.path] for each in files if each.path in self._keepers}
+        sender = _Sender(etcd, client, self._config.settings.notice_seconds, shelf, self._log)
+        # A ping proves no copy good. But it quickly shows which files cannot wait until the rest have been read.
+        partners = present(
+            {node for each in self._unsafe(files, staying()) for node in each.file.nodes}, staying()
+        )
+        untried = set(files)
+
+        def make_safe(each: _Held) -> None:
+            untried.remove(each)
+            try:
+                if keeper := sender.find_keeper(each, staying(), here):
+                    self._keepers[each.path] = keeper
+            except Overtaken:
+                pass
+            except _native.StoreError as error:
+                self._log.warning("cannot read %s: %s", each.path, error)
+                if is_loss(error):
+                    self._lacking.add(each.path)
+
+        silent = health.silent_members(client, {each.name: each for each in partners})
+        sender.check.note_silence(silent)
+        while unsafe := self._unsafe(files, staying()):
+            self._note_risk([each.path for each in unsafe])
+            if not (due := [each for each in unsafe if each in untried]):
+                return
+            answering = {node for node in staying() if not sender.check.is_silent(node)}
+            _for_one_round(make_safe, sorted(due, key=lambda each: len(answering & {*each.file.nodes})))
+        if shelf.unreadable:
+            self._note_risk(shelf.unreadable)
+        # Two hosts that have not yet heard of each other's notice must not both count on the other.
+        elif etcd.txn(membership.can_be_relied_on(etcd, {*self._keepers.values()})).succeeded:
+            self.risk = ""
+        else:
+            self._note_risk([*self._keepers])
+
+    def _unsafe(self, files: list[_Held], staying: dict[str, Member]) -> list[_Held]:
+        """Those that have no keeper that stays."""
+        self._keepers = {path: m for path, m in self._keepers.items() if staying.get(m.name) == m}
+        return [each for each in files if each.path not in self._keepers and each.path not in self._lacking]
+
+    def _note_risk(self, paths: list[str]) -> None:
+        example = min(paths, default="")
+        self.risk = (
+            f"no host that stays has read back {len(paths)} files of {self._node.name}, such as {example}"
+        )
+
+
+class _Shelf:
+    """The sealed files of one disk, and its labels of their folders."""
+
+    def __init__(self, etcd: Etcd, node: Node) -> None:
+        self._etcd, self._node, self.disk = etcd, node, Disk(node.dir)
+        self._labels = labels.Labels(etcd, node, self.disk)
+        #: The paths of the files and folders that the disk would not describe.
+        self.unreadable: list[str] = []
+        self._papers: dict[str, _Papers] = {}
+
+    def files(self) -> Iterator[_Held]:
         """Listed here or not. A copy that the node gave up after one failed read may be the last good one."""
-        node = self._context.node
-        self._etcd.txn()  # Through the log, so that the member which answers has every earlier write.
-        folders = set(Disk(node.dir).folders())
-        unknown = list(self._orphans.files())  # First, so that one which is adopted meanwhile is not missed.
-        known = [
-            (folder, file)
-            for folder, _, file in health.all_files(self._etcd)
-            if node.name in file.nodes
-            or (folder in folders and os.path.exists(node.dir / "files" / file.path(folder)))
-        ]
-        self._orphan_folders = {folder for folder, _ in unknown} - {folder for folder, _ in known}
-        return known + [each for each in unknown if each[0] in self._orphan_folders]
+        folders, known = self.disk.folders(), defaultdict(list)
+        self._require_own_catalog()
+        for folder, _, file in health.all_files(self._etcd):
+            known[folder].append(file)
+        for folder in folders:
+            try:
+                names = _names_in(self._node.dir / "files" / folder)
+                if folder in known:
+                    yield from (_Held(folder, file, False) for file in known[folder] if file.name in names)
+                else:
+                    yield from self._of_orphan(folder, names)
+            except (OSError, _native.StoreError):
+                self.unreadable.append(folder)
 
-    def _keepers_now(self) -> set[Member]:
-        """The keepers with their present racks. One that has not stayed is given as it was."""
-        staying = self._staying()
-        return {staying[m.name] if has_stayed(m, staying) else m for m in self._keepers.values()}
+    def papers(self, folder: str) -> _Papers:
+        """What a keeper needs beside the files, so that the folder can be adopted after a restore."""
+        return self._papers.get(folder) or (self._labels.find(folder), True)
 
-    def _unsafe(self, files: list[_File]) -> list[_File]:
-        """Those that have no keeper that stays. Those with the fewest holders that stay and answer come first."""
-        staying = self._staying()
+    def _require_own_catalog(self) -> None:
+        """This read goes through the log, so the member that answers has every earlier write."""
+        identity, path = self._etcd.get("identity"), self._node.dir / CATALOG_ID_FILE
+        with contextlib.suppress(OSError):
+            own = path.read_text(errors="replace").split()
+            if identity and len(own) == 2 and own[0] == own[1] != identity.value:
+                raise ConfigError(f"{self._node.dir} belongs to another catalog than the one in etcd")
 
-        def is_settled(path: str) -> bool:
-            return path in self._lacking or (
-                path in self._keepers and has_stayed(self._keepers[path], staying)
-            )
-
-        unsafe = [(folder, file) for folder, file in files if not is_settled(file.path(folder))]
-        answering = {node for node in staying if not self._check.is_silent(node)}
-        return sorted(unsafe, key=lambda each: len(answering.intersection(each[1].nodes)))
-
-    def _make_safe(self, each: _File) -> bool:
-        (folder, file), staying = each, self._staying()
-        good = self._check.good_holders(present(file.nodes, staying), folder, file, ONE_COPY)
-        here = self._context.membership.members().get(self._context.node.name)
-        if here and not good:
-            with contextlib.suppress(Overtaken):
-                good = self._check.make_safe(self._list_of(folder, file), ONE_COPY, staying, [here])
-                if not good and self._check.read_back(here, folder, file) is Verdict.LOST:
-                    self._lacking.add(file.path(folder))
-        if good:
-            self._keepers[file.path(folder)] = good[0]
-        return bool(good)
-
-    def _list_of(self, folder: str, file: DurableFile) -> ListedFile:
-        if folder in self._orphan_folders:
-            return OrphanCopies(self._orphans, folder, file)
-        return CopyList.read(self._etcd, folder, file)
-
-
-def _for_one_round(files: list[_File]) -> Iterator[_File]:
-    deadline = time.monotonic() + _ROUND_SECONDS
-    for each in files:
-        yield each
-        if time.monotonic() > deadline:
+    def _of_orphan(self, folder: str, names: set[str]) -> Iterator[_Held]:
+        """Nothing if the folder is discarded, or was opened and never sealed: no writer can now count on this disk."""
+        gets = [Get(key(folder)) for key in (keys.discarded, keys.known, keys.sealed, keys.label)]
+        discarded, known, sealed, reported = self._etcd.txn(then=gets, fast=True).reads
+        was_sealed = bool(sealed) or self._labels.was_sealed(folder)
+        if discarded or (known and not (known[0].value or was_sealed or reported)):
             return
+        label = self._labels.find(folder) or (reported[0].value if reported else None)
+        self._papers[folder] = label, was_sealed
+        holders = (
+            {file.name: file.nodes for file in Manifest.decode(label["manifest"]).files} if label else {}
+        )
+        for name in names:
+            if name in holders or name.endswith(".parquet") or name.startswith("left-out-"):
+                try:
+                    found = self.disk.checksum(f"{folder}/{name}")
+                except _native.StoreError:
+                    self.unreadable.append(f"{folder}/{name}")
+                    continue
+                if found:
+                    yield _Held(folder, DurableFile(name, 0, found, 0, holders.get(name, ())), True)
+
+
+class _Sender:
+    """One pass's dealings with the hosts that stay. A node that fails in it is not asked again. Threads may share it."""
+
+    def __init__(
+        self, etcd: Etcd, client: _native.StoreClient, seconds: float, shelf: _Shelf, log: logging.Logger
+    ) -> None:
+        self._etcd, self._shelf, self._log = etcd, shelf, log
+        self._writer = client.impatient(timeout=_WRITE_SHARE * seconds)
+        self.check = CopyCheck(client.impatient(timeout=_READ_SHARE * seconds))
+        #: Each folder with a node that has been given its label and mark.
+        self._introduced: set[tuple[str, Member]] = set()
+
+    def find_keeper(self, each: _Held, staying: dict[str, Member], here: Member | None) -> Member | None:
+        """A node that has read the file back, if need be once it was sent there. Raises `StoreError` for this disk alone."""
+        folder, file, _ = each
+        for holder in self.check.good_holders(present(file.nodes, staying), folder, file, ONE_COPY):
+            if not each.is_orphan or self._give(holder, each):
+                return holder
+        takers = random.sample(list(staying.values()), len(staying))
+        targets = Redundancy.of(takers).targets([here] if here else [], takers)
+        if not any(map(self.check.may_take, targets)):
+            return None
+        listed = None if each.is_orphan else CopyList.read(self._etcd, folder, file)
+        data = self._shelf.disk.read(each.path, file.checksum)
+        for target in filter(self.check.may_take, targets):
+            if listed and target.name in listed.copies.leaving:
+                continue
+            if self._give(target, each, data) and self.check.read_back(target, folder, file) is Verdict.YES:
+                if listed:
+                    listed.add(target)
+                self._log.info("copied %s to %s", each.path, target.name)
+                return target
+        return None
+
+    def _give(self, target: Member, each: _Held, data: bytes | None = None) -> bool:
+        """The label and the mark go first, or the target's collector might take the file for garbage."""
+        try:
+            if (each.folder, target) not in self._introduced:
+                labels.pass_on(self._writer, target.peer, each.folder, *self._shelf.papers(each.folder))
+                self._introduced.add((each.folder, target))
+            if data is not None:
+                self._writer.put(target.peer, each.path, data)
+        except _native.StoreError as error:
+            self._log.warning("%s did not take %s: %s", target.name, each.path, error)
+            self.check.note_refusal(target, error)
+            return False
+        return True
+
+
+def _names_in(folder: Path) -> set[str]:
+    with contextlib.suppress(FileNotFoundError, NotADirectoryError):
+        return set(os.listdir(folder))
+    return set()
+
+
+def _for_one_round(work: Callable[[_Held], None], files: list[_Held]) -> None:
+    """Works on the first files. Unlike a pool's, these threads do not keep the process past its deadline if a disk is stuck."""
+    deadline, left = time.monotonic() + _ROUND_SECONDS, iter(files)
+    errors: list[Exception] = []
+
+    def run() -> None:
+        try:
+            for each in left:
+                work(each)
+                if time.monotonic() > deadline:
+                    return
+        except Exception as error:  # noqa: BLE001
+            errors.append(error)
+
+    threads = [threading.Thread(target=run, daemon=True) for _ in files[:FILES_AT_ONCE]]
+    for thread in threads:
+        thread.start()
+    for thread in threads:
+        thread.join()
+    if errors:
+        raise errors[0]

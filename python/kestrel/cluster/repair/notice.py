@@ -1,54 +1,103 @@
-"""What a node does between SIGTERM and its end: it tells the cluster, and hands over what only it has.
+"""What a host does between SIGTERM and its end. `kestrel node` does the same for its one disk.
 
-The job's side of this is in `crates/scheduler/src/notice.rs`. A node whose time ends first is lost like any other.
+The host leaves once hosts that stay have read back every sealed file on its disks (`last_copies`), and the running job has
+released its nodes (`crates/scheduler/src/notice.rs`). Only the deadline or SIGINT makes it leave sooner.
+The supervisor reads the disks itself, so no state of a node is a special case. See journal/designs/notice.md.
 """
 
 import contextlib
-import itertools
 import logging
-import math
+import signal
+import threading
 import time
+from collections.abc import Sequence
 from functools import partial
 
 from kestrel import _native
-from kestrel.cluster import web
+from kestrel.cluster import membership
 from kestrel.cluster.catalog import catalog, records
 from kestrel.cluster.config import Config, Node
-from kestrel.cluster.context import Context
-from kestrel.cluster.etcd import Created, Etcd, Put
-from kestrel.cluster.membership import NODES
+from kestrel.cluster.etcd import Clause, Created, Etcd, Get, Modified, Put, connect
+from kestrel.cluster.etcd.fence import Fence
+from kestrel.cluster.membership import NODES, STORES, Membership
+from kestrel.cluster.processes import ProcessRegistry, copy_log
 from kestrel.cluster.redundancy import Redundancy
 from kestrel.cluster.repair.last_copies import LastCopies
-from kestrel.core.parallel import in_parallel
-from kestrel.errors import KestrelError
+from kestrel.core.background import keep_running
+from kestrel.errors import KestrelError, UnavailableError
 from kestrel.runtime.member import RECEIPT_PREFIX, Member
 
-log = logging.getLogger(__name__)
-
-#: How often a node looks whether it may go. The first wait also lets it hear of others that were stopped with it.
+#: How often a node's hand-over takes a step. The first wait lets it hear of the hosts that got notice with it.
 _LOOK_SECONDS = 0.2
-#: While most hosts are stopping, an etcd that is silent for longer than this is taken to have stopped with them.
-_ELECTION_SECONDS_MAX = 10
-#: Of the hosts that are no members, so many are asked whether they run. The first are the control hosts.
-_ASKED_HOSTS = 16
+#: Written with each notice of a node, and never deleted. It stops a join that began before the notice.
+_LAST_NOTICE = "last-notice/"
+#: The registry's name for a host's supervisor.
+_SUPERVISOR = "supervisor"
 
 
-def hand_over(context: Context) -> bool:
-    """Returns true once the node may go, or false if its stay in the cluster ends first. It outlasts every error."""
-    leaver, failing_since = _Leaver(context), math.inf
-    while not context.stop.is_set():
-        try:
-            if leaver.may_go():
-                return True
-            failing_since = math.inf
-        except (KestrelError, OSError, _native.StoreError) as error:
-            log.warning("the hand-over is tried again: %s", error)
-            failing_since = min(failing_since, time.monotonic())
-            is_etcd_gone = time.monotonic() - failing_since > _ELECTION_SECONDS_MAX
-            if leaver.is_alone() or (is_etcd_gone and leaver.is_cluster_stopping()):
-                return True
-        context.stop.wait(_LOOK_SECONDS)
-    return False
+class Notice:
+    """Decides when a supervisor or a node ends. `name` is that process's in the registry, and it answers for `nodes`."""
+
+    def __init__(self, registry: ProcessRegistry, name: str, nodes: Sequence[Node]) -> None:
+        self._registry, self._name, self._nodes = registry, name, nodes
+        self._seconds = registry.config.settings.notice_seconds
+        #: Set at once by SIGINT. Set by SIGTERM when every node is handed over, or at the deadline.
+        self.stop = threading.Event()
+        self._is_given, self._is_overdue = threading.Lock(), False
+        self._leavers: list[_Leaver] = []
+
+    def listen(self) -> None:
+        """Takes the signals, including a SIGTERM that was held back while the process loaded. Call it from the main thread."""
+        for number in (signal.SIGTERM, signal.SIGINT):
+            # From another thread, because the interrupted one may be holding the event's lock.
+            signal.signal(
+                number, lambda got, _: threading.Thread(target=self._end, args=[got], daemon=True).start()
+            )
+        signal.pthread_sigmask(signal.SIG_UNBLOCK, [signal.SIGTERM])
+
+    def check(self) -> None:
+        """Raises `UnavailableError` if the deadline came while a disk may have had last copies."""
+        if self._is_overdue and (risks := [risk for each in self._leavers if (risk := each.risk())]):
+            raise UnavailableError(
+                f"the notice of {self._seconds:g} s ran out, and LAST COPIES may leave with this host: {'; '.join(risks)}. "
+                "Keep its disks, and start it again"
+            )
+
+    def _end(self, number: int) -> None:
+        if number == signal.SIGTERM and self._seconds:
+            if not self._is_given.acquire(blocking=False):
+                return
+            deadline = time.monotonic() + self._seconds
+            self._leavers = [_Leaver(self._registry.config, node, deadline) for node in self._nodes]
+            keep_running("notice", partial(self._hand_over, deadline), self.stop)
+            self._is_overdue = not self.stop.wait(self._seconds)
+        self.stop.set()
+
+    def _hand_over(self, deadline: float) -> None:
+        """Each disk has a thread of its own, so that one which is stuck holds up no other."""
+        if found := self._registry.recall(self._name):
+            self._registry.record(self._name, found[0].pid, **found[1] | {"leaves_at": deadline})
+        for leaver in self._leavers:
+            if leaver.node.name != self._name:
+                copy_log(leaver.log, self._registry.log_path(leaver.node.name))
+            keep_running("hand-over", partial(leaver.run, self.stop), leaver.done, _LOOK_SECONDS)
+        for leaver in self._leavers:
+            leaver.done.wait()
+        self.stop.set()
+
+
+def for_joining(etcd: Etcd, registry: ProcessRegistry, node: str) -> tuple[dict[str, float], Clause]:
+    """What a joining node must add to its record, and the condition that it has had no notice since."""
+    last = etcd.get(_LAST_NOTICE + node)
+    found = filter(None, map(registry.recall, (_SUPERVISOR, node)))
+    deadlines = [notes["leaves_at"] for process, notes in found if process.alive and "leaves_at" in notes]
+    fields = _notice_until(min(deadlines)) if deadlines else {}
+    return fields, Modified(_LAST_NOTICE + node, last.modified if last else 0)
+
+
+def _notice_until(deadline: float) -> dict[str, float]:
+    """As a member's record has it, where 0 would mean no notice."""
+    return {"notice_seconds": max(deadline - time.monotonic(), _LOOK_SECONDS)}
 
 
 def running_jobs(etcd: Etcd) -> list[records.Job]:
@@ -68,95 +117,81 @@ def _has_stopped(etcd: Etcd, job: records.Job) -> bool:
     return record is None or records.Job.decode(record).state != records.RUNNING
 
 
-def _announce(context: Context) -> int:
-    """Adds the notice to the node's record. Returns the revision of that, or 0 if the node is no member."""
-    if not (entry := context.etcd.get(NODES + context.node.name, fast=True)):
-        return 0
-    notice = {"notice_seconds": context.config.settings.notice_seconds}
-    write = Put(entry.key, entry.value | notice, entry.lease)
-    outcome = context.etcd.txn([Created(entry.key, entry.created)], [write], idempotent=True)
-    return outcome.revision if outcome.succeeded else 0
-
-
 class _Leaver:
-    """One node's hand-over, which survives a failure at any step."""
+    """The hand-over of one node's disk and work, whether or not the node runs."""
 
-    def __init__(self, context: Context) -> None:
-        self._context, self._etcd, self._node = context, context.etcd, context.node.name
-        self._files = LastCopies(context, self.staying)
-        self._announced, self._drained = 0, set[str]()
-        self._jobs: list[records.Job] | None = None
-        #: The nodes that stayed when all files were last found to be safe.
-        self._safe_with: set[str] = set()
-        self._awaited: list[str] = []
+    def __init__(self, config: Config, node: Node, deadline: float) -> None:
+        self._config, self.node, self._deadline = config, node, deadline
+        self.log = logging.getLogger(f"{__name__}.{node.name}")
+        self.done = threading.Event()
+        self._files = LastCopies(config, node, self.log)
 
-    def may_go(self) -> bool:
-        """Takes a step. True once no job needs the node and it has no last copy, or if it `is_alone`."""
-        etcd, node = self._etcd, self._node
-        if not self._announced:
-            self._announced = _announce(self._context)
-            return False
-        if self._jobs is None:
-            self._jobs = running_jobs(etcd)
-        self._drained = catalog.draining(etcd)
-        if not (staying := self.staying()):
-            return self.is_alone()
-        is_free = self.is_cluster_stopping() or all(
-            has_released(etcd, job, node, self._announced) or _has_stopped(etcd, job) for job in self._jobs
-        )
-        # It looks once more at the end, since a job may have committed files here meanwhile.
-        if is_free or self._safe_with != staying.keys():
-            self._safe_with = {*staying} if self._files.send() else set()
-        if not (is_free and self._safe_with):
-            return False
-        for job in self._jobs:
-            _send_receipts(self._context, job.folder, staying)
-        log.info("%s has handed over, and leaves", node)
-        return True
+    def risk(self) -> str:
+        """What may be lost with the disk, in words. Empty if nothing."""
+        return "" if self.done.is_set() else self._files.risk
 
-    def staying(self) -> dict[str, Member]:
-        """The nodes that can take over, as last heard."""
-        return {
-            name: member
-            for name, member in self._context.membership.members().items()
-            if name != self._node and name not in self._drained and not member.notice_seconds
-        }
+    def run(self, stop: threading.Event) -> None:
+        """One attempt, under one catalog. It sets `done`, unless it meets an error or `stop`."""
+        if stop.is_set():
+            return
+        try:
+            etcd = connect(self._config, patience=3, fence=Fence.of_host(self._config, self.node.host))
+            announced = self._announce(etcd)
+            with contextlib.closing(Membership(etcd, prefix=STORES)) as members:
+                if not self._wait_until_free(etcd, members, announced, stop):
+                    return
+        except (KestrelError, OSError, _native.StoreError) as error:
+            if not self._files.is_disk_empty():
+                self.log.warning("the hand-over is tried again: %s", error)
+                return
+        self.log.info("%s has handed over, and leaves", self.node.name)
+        self.done.set()
 
-    def is_alone(self) -> bool:
-        """Whether no other node stays, or is about to join. After a restore, or an outage of etcd, all join anew."""
-        config, members = self._context.config, self._context.membership.members()
-        if self.staying():
-            return False
-        config = self._context.membership.topology().complete(config)
-        # Every member has notice or is drained. Such a host is not waited for, or two could wait for each other.
-        leaving = {self._context.node.host, *(member.host for member in members.values())}
-        nodes = (node for name, node in config.nodes.items() if name not in self._drained)
-        asked = list({node.host: node for node in nodes if node.host not in leaving}.values())[:_ASKED_HOSTS]
-        answers = in_parallel(partial(_is_running, config), asked, _ASKED_HOSTS)
-        awaited = [node.name for node in itertools.compress(asked, answers)]
-        if awaited and awaited != self._awaited:
-            log.info("%s waits for %s to join", self._node, " or ".join(awaited))
-        self._awaited = awaited
-        return not awaited
+    def _announce(self, etcd: Etcd) -> int:
+        """From the revision that this returns, nobody relies on the node. If it joins later, it says so itself."""
+        key = NODES + self.node.name
+        outcome = etcd.txn(then=[Put(_LAST_NOTICE + self.node.name, {}), Get(key)], idempotent=True)
+        for entry in outcome.reads[0]:
+            write = Put(key, entry.value | _notice_until(self._deadline), entry.lease)
+            outcome = etcd.txn([Created(key, entry.created)], [write], idempotent=True)
+        return outcome.revision
 
-    def is_cluster_stopping(self) -> bool:
-        """Whether most hosts are off or leaving. No job is waited for then."""
-        nodes = self._context.membership.topology().complete(self._context.config).nodes
-        hosts = {node.host for node in nodes.values() if node.name not in self._drained}
-        return 2 * len({member.host for member in self.staying().values()}) < len(hosts)
+    def _wait_until_free(
+        self, etcd: Etcd, members: Membership, announced: int, stop: threading.Event
+    ) -> bool:
+        name, jobs = self.node.name, running_jobs(etcd)
+        drained: set[str] = set()
+        #: The nodes that stayed when the files were last looked at.
+        looked_with: dict[str, Member] | None = None
 
+        def staying() -> dict[str, Member]:
+            return {
+                other: member
+                for other, member in members.members().items()
+                if member.host != self.node.host and other not in drained and not member.notice_seconds
+            }
 
-def _is_running(config: Config, node: Node) -> bool:
-    """A control host serves before its nodes have loaded."""
-    host = config.hosts[node.host]
-    return web.is_listening((node.address, node.metrics_port)) or (
-        host in config.control_hosts and web.is_listening((host.whereabouts, host.port))
-    )
+        while not stop.wait(_LOOK_SECONDS):
+            drained, here = catalog.draining(etcd), membership.stores(etcd, [name]).get(name)
+            if here and not here.notice_seconds:
+                raise UnavailableError("etcd has been set back to before the notice")
+            # A job can hand over only the work of a member, and only to a node that stays.
+            is_needed = (here and staying()) and not all(
+                has_released(etcd, job, name, announced) or _has_stopped(etcd, job) for job in jobs
+            )
+            if staying() != looked_with or (self._files.risk and staying()):
+                looked_with = staying()
+                self._files.hand_over(etcd, staying, here)
+            if not (is_needed or self._files.risk):
+                for job in jobs if here else ():
+                    _send_receipts(self._config, self.node, job.folder, staying())
+                return True
+        return False
 
 
-def _send_receipts(context: Context, folder: str, staying: dict[str, Member]) -> None:
+def _send_receipts(config: Config, node: Node, folder: str, staying: dict[str, Member]) -> None:
     """A later coordinator would run again every task whose receipt it cannot find, and the other holder may leave too."""
-    client, own = context.config.store_client(), (context.node.name, context.node.endpoint)
+    client, own = config.store_client(), (node.name, node.endpoint)
     for target in Redundancy.of(staying.values()).shortlist([], staying.values()):
         with contextlib.suppress(_native.StoreError):
             for file in client.list(own, folder):

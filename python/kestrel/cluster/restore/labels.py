@@ -222,6 +222,10 @@ class Labels:
         mark = f"{folder}/{_WRITERS_MARK}"
         return bool(self._disk.size(mark)) and self._disk.read(mark) == folder.encode()
 
+    def find(self, folder: str) -> dict | None:
+        """The label that this disk has of a folder: the node's own, or else the writer's."""
+        return _decode(folder, self._read(folder)) or self._writers_label(folder)
+
     def report(self, orphans: list[str], lease: int) -> None:
         """Tells the catalog, for as long as `lease` lasts, of the orphans here, and of what changes in them.
 
@@ -255,7 +259,7 @@ class Labels:
         if is_sealed and not self._mark_path(folder).exists():
             with contextlib.suppress(OSError):  # Unlike the writer's, it has no bit that could flip.
                 self._write(self._mark_path(folder), "")
-        label = _decode(folder, self._read(folder)) or self._writers_label(folder)
+        label = self.find(folder)
         unreadable = sorted(self._unreadable.get(folder, ()))
         share = {"bytes": size, "sealed": is_sealed, "labelled": bool(label), "unreadable": unreadable}
         if share == before:
