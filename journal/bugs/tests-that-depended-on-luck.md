@@ -17,9 +17,8 @@
 **Cause.** The failed run's faults were not kept, so this is inferred. Holding `finish` for up to 25 s repeated no task in 34 runs. With two clusters on two busy cores, one run of 16 showed the same:
 a node that stayed was "too slow to wait for", and its regions were rebuilt, which needs the points that the absent host had routed. A host hands over only what the job still needs, so that is right. A reading of the hand-over found no race.
 
-**Fix.** The test prints the faults, and is looser in two ways. If tasks are repeated, but only after such a fault, it is skipped once its other checks have passed: the run cannot tell whose files were missed.
-And a task that ended after the host left may have a second attempt, if that was cancelled. Six of those 16 runs began one while the first one's receipt was on its way, though all before the host left.
-A first version passed after any such fault, and ignored later tasks altogether; a second reader found that too weak. With the nodes' `index` files deleted after the hand-over, the test still fails.
+**Fix.** The test's own holds, and crowded cores, make nodes look slow and attempts late, and the schedule then rightly repeats tasks. The failpoint `job.judge_speed` switches those verdicts off,
+so only a lost file can cause a repeat, and the test allows none after the host has left. For a while it was skipped after such a fault instead, which could have hidden a real miss.
 The simulation's `notice_in_any_stage_of_any_kind_of_job_repeats_no_task` allows no repeat at all.
 
 ## Subnets

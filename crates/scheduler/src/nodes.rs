@@ -110,6 +110,8 @@ pub struct Nodes {
     last_unhealthy: HashMap<u32, NodeId>,
     /// For each host, its last node that was excluded.
     last_excluded: HashMap<u32, NodeId>,
+    /// See [`crate::messages::Setup::ignores_speed`].
+    pub ignores_speed: bool,
     now: f64,
 }
 
@@ -404,8 +406,8 @@ impl Nodes {
 
     /// Returns whether the node has become slow by this, which it does unless too many are.
     pub fn mark_slow(&mut self, id: NodeId) -> bool {
-        let is_new =
-            !self.is_slow(id) && self.ids().filter(|id| self.is_slow(*id)).count() < self.slow_count_max();
+        let has_room = self.ids().filter(|id| self.is_slow(*id)).count() < self.slow_count_max();
+        let is_new = has_room && !self.is_slow(id) && !self.ignores_speed;
         if is_new {
             self.all[id as usize].slow.strike(self.now, SLOW_SPELL_SECONDS);
         }
