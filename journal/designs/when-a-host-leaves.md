@@ -49,7 +49,7 @@ These were judged by reasoning, and only the first was ever built.
 ## What it costs
 
 - SIGTERM to every host now takes all of `notice_seconds`, where it took about 4 s, and ends with 7. SIGINT and `kestrel down` are as quick as before.
-- A file is sent from memory, twelve at a time for each disk, and the target then reads it once more.
+- A file is sent from memory, twelve at a time for each disk or two above 32 MiB, and the target then reads it once more.
 - Python's own start, before the command's first line, still ends on SIGTERM. Such a host has served nothing, and the signal shows in its exit status.
 
 In the testers' stories on one crowded machine, with seven hosts, those with notice left after 0.9 s (crashed node), 1.3 s (starting), 2.3 s (orphans) and 3.5 s (failing disk), and no file was lost.

@@ -38,6 +38,8 @@ from kestrel.runtime.member import Member
 _READ_SHARE, _WRITE_SHARE = 0.2, 0.5
 #: After so long it looks again at which files are the most urgent, since more hosts may have got notice.
 _ROUND_SECONDS = 1.0
+#: A file is in memory while it is sent, so few large ones go at once. Those few fill a link.
+_LARGE_BYTES, _LARGE_AT_ONCE = 32 << 20, 2
 
 #: Gives the nodes that can take over, as they are at that moment.
 _Staying = Callable[[], dict[str, Member]]
@@ -201,6 +203,7 @@ class _Sender:
         self.check = CopyCheck(client.impatient(timeout=_READ_SHARE * seconds))
         #: Each folder with a node that has been given its label and mark.
         self._introduced: set[tuple[str, Member]] = set()
+        self._large = threading.Semaphore(_LARGE_AT_ONCE)
 
     def find_keeper(self, each: _Held, staying: dict[str, Member], here: Member | None) -> Member | None:
         """A node that has read the file back, if need be once it was sent there. Raises `StoreError` for this disk alone."""
@@ -212,6 +215,11 @@ class _Sender:
         targets = Redundancy.of(takers).targets([here] if here else [], takers)
         if not any(map(self.check.may_take, targets)):
             return None
+        with self._large if self._shelf.disk.size(each.path) > _LARGE_BYTES else contextlib.nullcontext():
+            return self._send(each, targets)
+
+    def _send(self, each: _Held, targets: list[Member]) -> Member | None:
+        folder, file, _ = each
         listed = None if each.is_orphan else CopyList.read(self._etcd, folder, file)
         data = self._shelf.disk.read(each.path, file.checksum)
         for target in filter(self.check.may_take, targets):

@@ -76,7 +76,8 @@ class Notice:
     def _hand_over(self, deadline: float) -> None:
         """Each disk has a thread of its own, so that one which is stuck holds up no other."""
         if found := self._registry.recall(self._name):
-            self._registry.record(self._name, found[0].pid, **found[1] | {"leaves_at": deadline})
+            with contextlib.suppress(OSError):  # A node that joins without its notice is then given it again.
+                self._registry.record(self._name, found[0].pid, **found[1] | {"leaves_at": deadline})
         for leaver in self._leavers:
             if leaver.node.name != self._name:
                 copy_log(leaver.log, self._registry.log_path(leaver.node.name))
@@ -174,7 +175,7 @@ class _Leaver:
         while not stop.wait(_LOOK_SECONDS):
             drained, here = catalog.draining(etcd), membership.stores(etcd, [name]).get(name)
             if here and not here.notice_seconds:
-                raise UnavailableError("etcd has been set back to before the notice")
+                raise UnavailableError(f"the record of {name} has lost its notice")
             # A job can hand over only the work of a member, and only to a node that stays.
             is_needed = (here and staying()) and not all(
                 has_released(etcd, job, name, announced) or _has_stopped(etcd, job) for job in jobs
