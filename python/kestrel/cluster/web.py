@@ -10,7 +10,7 @@ import socketserver
 import ssl
 import threading
 from collections import Counter
-from collections.abc import Callable, Collection, Iterator
+from collections.abc import Callable, Collection
 from functools import cache
 from http.server import BaseHTTPRequestHandler
 
@@ -209,52 +209,12 @@ def _trusting(authority: str) -> ssl.SSLContext:
     return ssl.create_default_context(cadata=authority)
 
 
-class Calls:
-    """Requests that can be broken off, so that a process which has heard enough need not wait for them to exit."""
-
-    def __init__(self) -> None:
-        self._lock = threading.Lock()
-        #: A second descriptor of each open socket. None once they have been broken off.
-        self._sockets: set[socket.socket] | None = set()
-
-    @contextlib.contextmanager
-    def connected(self, address: tuple[str, int], timeout: float) -> Iterator[socket.socket]:
-        """A connection that `hang_up` ends, even while it is being made."""
-        with socket.socket() as connection, connection.dup() as handle:
-            with self._lock:
-                if self._sockets is None:
-                    raise ConnectionAbortedError
-                self._sockets.add(handle)
-            try:
-                connection.settimeout(timeout)
-                connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, True)
-                connection.connect(address)
-                yield connection
-            finally:
-                with self._lock:
-                    if self._sockets:
-                        self._sockets.discard(handle)
-
-    def hang_up(self) -> None:
-        """Makes every request fail that is under way, or yet to begin."""
-        with self._lock:
-            for handle in self._sockets or ():
-                with contextlib.suppress(OSError):
-                    handle.shutdown(socket.SHUT_RDWR)
-            self._sockets = None
-
-
-class NoAnswer(UnavailableError):
-    """The server was not reached, or said nothing."""
-
-
 def fetch(
     config: Config,
     address: tuple[str, int],
     path: str,
     body: str = "",
     timeout: float = FETCH_SECONDS,
-    calls: Calls | None = None,
 ) -> str:
     """Posts `body` to a host's or a node's server with this credential's token, and returns the answer."""
     tls = _trusting(config.secrets.authority)
@@ -263,7 +223,8 @@ def fetch(
         raise UnavailableError(f"{place}: the name does not resolve")
     connection = http.client.HTTPSConnection(ip, address[1], context=tls)
     try:
-        with (calls or Calls()).connected((ip, address[1]), timeout) as plain:
+        with socket.create_connection((ip, address[1]), timeout) as plain:
+            plain.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, True)
             connection.sock = tls.wrap_socket(plain, server_hostname=address[0])
             connection.request(
                 "POST", path, body.encode(), {"Authorization": f"Bearer {config.secrets.token}"}
@@ -275,7 +236,7 @@ def fetch(
             f"{place} has a certificate of another authority, or for another address"
         ) from None
     except (OSError, http.client.HTTPException) as error:
-        raise NoAnswer(f"{place}: {error}") from None
+        raise UnavailableError(f"{place}: {error}") from None
     finally:
         connection.close()
     if reply.status != 200:
@@ -290,10 +251,9 @@ def ask(
     path: str,
     body: str = "",
     timeout: float = FETCH_SECONDS,
-    calls: Calls | None = None,
 ) -> str:
     """`fetch` from the supervisor of one host. If that cannot be named, reached or trusted, it is just unavailable."""
     try:
-        return fetch(config, (host.whereabouts, host.port), path, body, timeout, calls)
+        return fetch(config, (host.whereabouts, host.port), path, body, timeout)
     except AccessDeniedError as error:
         raise UnavailableError(str(error)) from None
