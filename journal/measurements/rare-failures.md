@@ -70,9 +70,24 @@ The store's `no_scribbling_reads_as_other_data`, which had failed, is not among 
 
 | Source | What was done |
 |---|---|
-| Hypothesis | Its three files are derandomized, unless a number of examples is asked for. |
+| Hypothesis | Its three files are derandomized, unless a number of examples is asked for. That was not enough: it also draws the constants of whichever of our modules are loaded, so one more import changed its examples. `tests/conftest.py` turns that off. |
 | `random` and NumPy in tests, and the promise check's seeds | A search found all seeded, but for the subnets of Ray clusters, which is mended. |
 | The samples and salts of `verify`, and placement | The 208 tests of `test_verify.py`, `test_verify_{radius,kept,float64}.py` and `test_placement.py` were repeated for 3 s each: 8,762 runs, 2 to 300 of each, and no failure. |
 | The date | Only the tests of the nightly script read it. They failed at midnight, which is mended. |
 | The order of Rust's hash maps | The scheduler's declarations were read: they serve look-ups. Tests with fixed seeds were not repeated. |
 | Python's hash order, and a cluster's own choices of names, peers and pauses | Not repeated: they touch nearly every test, and one run of those takes over 20 minutes. |
+
+## Tests of clusters
+
+Each ran on two cores, beside another cluster or a build. The fault seeds and most of `tests/cluster` and `tests/lake` were not repeated.
+
+| Test | Runs | Failures | Cause |
+|---|---:|---:|---|
+| The rack that is lost in the last round, before the fix | 17 | 4 | [A slow node spent the room for the loss](../bugs/slow-node-spent-the-room-for-a-loss.md). |
+| The same, after it | 32 | 0 | They ended at 1.59 to 1.73, for a limit of 1.8. One run had the cores to itself. |
+| The same before the fix, with three clusters on the two cores | 3 | 3 | The job did not reach its last round within the test's 120 s. That load was not tried again. |
+| `test_spent_batches.py` | 10 | 0 | It holds [the likely cause of fault seed 5000000002](../bugs/spent-batch-called-lost.md). |
+| The retry in `test_resume.py` | 7 | 0 | Its one earlier failure has no known cause. |
+| `test_ray_notice.py` | 6 | 1 | Not mended. The test holds `match` for seconds, so those tasks are late. The node that stays fell idle just before a leaving node's receipt arrived, and its duplicate ended in 6 ms. The test forbids that repeat, though the scheduler was right. |
+
+The store's `no_scribbling_reads_as_other_data` had failed with the seeds 59, 200, 218 and 653. Their inputs are now a test of their own, which fails with the old rule for later formats.
