@@ -26,11 +26,13 @@ OPTIONS = {
     "cards": ["--keep", "card,amount"],
     "angles": ["--metric", "cosine"],
     "named": ["--vector-column", "w,x,y,z"],
-    "keyed": ["--keep", "payment"],
+    "keyed": ["--keep", "payment"],  # It only keeps that column, so its rows have no identity.
 }
 #: By dataset, the `--first-id` of Monday and Tuesday, whose rows have neither ids nor a key. Archives have these from
-#: 99d274fb on, and only that release took such rows without a first id.
+#: 99d274fb on, which was the last release to take such rows without a first id.
 FIRST_IDS = {"counted": (1000, 1000 + ROWS), "bare": (None, None), "matrix": (None, ROWS)}
+#: From then on they also have a dataset with a key.
+WITH_KEY = {"payments": ["--id-column", "payment"]}
 
 
 class Release:
@@ -54,7 +56,7 @@ class Release:
 
     def ingest(self, dataset: str, batch: str, first_id: int | None = None) -> None:
         path = write(self.folder, dataset, batch, len(self.ingests))
-        options = OPTIONS.get(dataset, []) + [f"--first-id={first_id}"] * (first_id is not None)
+        options = (OPTIONS | WITH_KEY).get(dataset, []) + [f"--first-id={first_id}"] * (first_id is not None)
         self.ingests.append(command := ["ingest", dataset, path, "--batch", batch, *options])
         self(*command)
 
@@ -73,7 +75,7 @@ def table(dataset: str, number: int) -> pa.Table:
     vector = pa.FixedSizeListArray.from_arrays(vectors.ravel(), DIM)
     if dataset == "named":
         return pa.table({"id": ids, **dict(zip("wxyz", vectors.T, strict=True))})
-    if dataset == "keyed":
+    if dataset in ("keyed", *WITH_KEY):
         return pa.table({"payment": [f"p{each}" for each in ids], "vector": vector})
     if dataset in FIRST_IDS:
         return pa.table({"vector": vector})
@@ -105,14 +107,14 @@ def until(condition):
 def store(kestrel: Release) -> dict:
     """Returns what the release says of the cluster that it leaves."""
     kestrel("up", kestrel.cluster, "--nodes=3", "--hosts=3", "--set=repair_after_seconds=1000")
-    for dataset in OPTIONS:
+    for dataset in OPTIONS | WITH_KEY:
         for batch in ("monday", "tuesday"):
             kestrel.ingest(dataset, batch)
     for dataset, first_ids in FIRST_IDS.items():
         for batch, first_id in zip(("monday", "tuesday"), first_ids, strict=True):
             kestrel.ingest(dataset, batch, first_id)
     kestrel("run", "cards", "--job=scored", "--k=5", "--scores")
-    for job in ("angles", "named", "keyed", *FIRST_IDS):
+    for job in ("angles", "named", "keyed", *FIRST_IDS, *WITH_KEY):
         kestrel("run", job, "--job", job, "--k=3")
     kestrel("run", "named", "--job=deleted", "--k=2")
 
@@ -140,7 +142,7 @@ def store(kestrel: Release) -> dict:
     bare_orphan, orphan, of_cancelled_job = kestrel.json("orphans")
     kestrel("orphans", "discard", of_cancelled_job["folder"], "--last-copy")
 
-    jobs = ("scored", "angles", "named", "keyed", *FIRST_IDS)
+    jobs = ("scored", "angles", "named", "keyed", *FIRST_IDS, *WITH_KEY)
     for job in (*jobs, "deleted"):
         kestrel("export", job, f"exports/{job}")
 
@@ -165,7 +167,9 @@ def store(kestrel: Release) -> dict:
     return {
         "ingests": kestrel.ingests,
         "datasets": kestrel.json("datasets"),
-        "batches": {dataset: kestrel.json("batches", dataset) for dataset in (*OPTIONS, *FIRST_IDS)},
+        "batches": {
+            dataset: kestrel.json("batches", dataset) for dataset in (*OPTIONS, *FIRST_IDS, *WITH_KEY)
+        },
         "jobs": kestrel.json("jobs"),
         "outliers": kestrel("outliers", "scored", "--top=5"),
         "orphan": orphan["folder"],
