@@ -15,3 +15,5 @@ An independent check found that adoption still tried only the ends. It now share
 **Test.** `test_rows_without_ids_are_not_added_again_amid_new_ones` in `tests/cluster/catalog/test_admission.py`, and the two after it.
 
 **Cost.** An input without ids is read once more if its dataset has a smaller batch. Above a million rows the sums take 8 bytes a row in the temporary folder. Each smaller batch costs one pass over them. This was not timed.
+
+**Since then,** a cluster [refuses rows without a declared identity](../designs/declared-identity.md), and that rule has replaced the tests named here.

@@ -16,3 +16,5 @@ least.
 **Test.** `test_rows_with_ids_and_rows_without_share_no_dataset` in `tests/cluster/catalog/test_admission.py`.
 
 **Cost.** One more read in a repeated ingest.
+
+**Since then,** a cluster [refuses rows without a declared identity](../designs/declared-identity.md), and that rule has replaced the tests named here.

@@ -11,3 +11,5 @@
 **Test.** `test_they_wait_for_the_hosts_that_may_have_older_ones` in `tests/cluster/restore/test_as_it_was.py`.
 
 **Cost.** One more `adopt --all`, once the hosts are up.
+
+**Since then,** [no clock orders orphans](../designs/order-of-orphans.md), and the tests of the clocks have gone.

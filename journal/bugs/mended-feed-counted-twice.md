@@ -15,3 +15,5 @@ A record has the marks of 256 files, and of its first 1,000 rows together, which
 **Test.** `test_a_feed_without_ids_that_was_mended_and_sent_again_is_refused` and its neighbours in `tests/cluster/catalog/test_admission.py`, and `test_nor_is_an_orphan_whose_feed_was_mended_and_sent_again`. `test_rows_without_ids_in_another_order_are_not_added_twice` had asserted that a batch less its first row is taken, and now asserts that it is refused.
 
 **Cost.** Every input without ids is read once more, and its hashes are sorted: 16 bytes a row, in the temporary folder above a million rows. A record grows by 380 bytes, and by 19 for each file, and a batch has eight more keys. A dataset whose rows nearly all recur from batch to batch, with the same kept values, is now refused.
+
+**Since then,** a cluster [refuses rows without a declared identity](../designs/declared-identity.md), and that rule has replaced the tests named here.

@@ -15,3 +15,5 @@ The same rows were also added twice if `card` was their `--id-column` once, and 
 **Cost.** `ingest` reads such a table's vectors once more. The record has no new field.
 
 **Not covered.** Batches of earlier releases lack the digest, and rows that only overlap cannot be told from true repeats. Give rows ids or keys.
+
+**Since then,** a cluster [refuses rows without a declared identity](../designs/declared-identity.md), and that rule has replaced the tests named here.

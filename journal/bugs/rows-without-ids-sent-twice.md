@@ -18,3 +18,5 @@ those of an earlier release's batch. So the end of the input is tried as well, a
 **Test.** `test_rows_without_ids_are_not_added_again_with_more_or_fewer_files_or_rows` in `tests/cluster/catalog/test_admission.py`.
 
 **Cost.** Up to 350 bytes in such a record. Rows that are cut into other files and mixed with new ones are still not known again.
+
+**Since then,** a cluster [refuses rows without a declared identity](../designs/declared-identity.md), and that rule has replaced the tests named here.

@@ -13,3 +13,5 @@
 **Test.** `test_what_an_earlier_adoption_left_in_some_labels_changes_no_order` in `tests/cluster/restore/test_order_of_orphans.py`.
 
 **Cost.** An order that the operator gave by naming the orphans must be given again, as the manual already asks.
+
+**Since then,** [no clock orders orphans](../designs/order-of-orphans.md), and the tests of the clocks have gone.

@@ -13,3 +13,5 @@
 **Test.** `test_of_two_feeds_at_once_that_share_only_their_smallest_file_one_is_refused`, and the test after it, in `tests/cluster/catalog/test_admission.py`.
 
 **Cost.** One more write to etcd, of up to 6 KB, for each ingest without ids, and each reads the others' offers. An adoption and a client of `91b70f1` make no offer, so an ingest in the very moment before their record meets them only on the keys.
+
+**Since then,** a cluster [refuses rows without a declared identity](../designs/declared-identity.md), and that rule has replaced the tests named here.

@@ -11,3 +11,5 @@
 **Test.** `test_a_batch_is_found_in_a_feed_whose_kept_column_has_grown_wider` in `tests/cluster/catalog/test_admission.py`.
 
 **Cost.** None that was measured.
+
+**Since then,** a cluster [refuses rows without a declared identity](../designs/declared-identity.md), and that rule has replaced the tests named here.

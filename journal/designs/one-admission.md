@@ -15,7 +15,7 @@ a dozen ways in which they disagreed, or were passed by two ingests at once. The
 
 The third was built. Only a batch whose shape is new to the dataset writes the record, so slices that are alike never disturb each other.
 Ingests of the same rows meet on keys that are named by their digests. Those are compared by revision, so one that an earlier release's drop
-left behind does no harm. Two cases that no key can name make a vacancy exclusive, as in the first option: [a finer unit of time](../bugs/finer-times-after-a-sentinel.md), and [rows that another ingest is about to record](../bugs/shared-small-file-at-once.md).
+left behind does no harm. One case that no key can name makes a vacancy exclusive, as in the first option: [a finer unit of time](../bugs/finer-times-after-a-sentinel.md). Rows without ids were another, until [identity had to be declared](declared-identity.md).
 
 `admission.objections` is pure. Ingest raises its first objection. Adoption collects the batches that object, and asks the disks about each.
 
@@ -23,7 +23,6 @@ left behind does no harm. Two cases that no key can name make a vacancy exclusiv
 
 - A client of 91b70f1 does not write the dataset's record for a new shape. If it lands in the moment between a newer client's last check and
   that one's record, neither sees the other.
-- A table that is numbered from a `--first-id` fits both kinds of dataset, since the first of such a series starts at 0, and so counts as having no ids.
 - An orphan without names is adopted by position, even if the dataset was begun again with names while all its holders were down.
 
 ## Leads

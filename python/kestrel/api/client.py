@@ -1,5 +1,6 @@
 """`kestrel.connect`: a cluster, from Python."""
 
+import operator
 import os
 import warnings
 
@@ -19,7 +20,7 @@ from kestrel.core.options import JobOptions
 from kestrel.errors import InputError, JobFailedError
 from kestrel.io import inputs
 from kestrel.io.feeds import REJECTS_DEFAULT, Rejects
-from kestrel.io.source import Reading
+from kestrel.io.source import Reading, Source
 
 
 def connect(cluster: str | os.PathLike | None = None) -> "Client":
@@ -59,6 +60,7 @@ class Client:
         points,
         *,
         ids=None,
+        first_id: int | None = None,
         batch: str | None = None,
         metric: str = "euclidean",
         id_column: str | None = "id",
@@ -72,36 +74,36 @@ class Client:
     ) -> Batch | None:
         """Adds points, given as to `kestrel.knn`, and returns once all their copies are stored.
 
-        A batch is known by its contents, so the same points are never added twice. Ids must be
-        distinct across the whole dataset: give `ids` with every matrix but the first. All batches of a
-        dataset have one `metric`, which its jobs use, and one kind of id, and `keep` the same columns.
+        A batch is known by its contents, so the same points are never added twice. Every row needs an id or a key that is
+        distinct across the whole dataset: rows that have neither take `ids`, or are numbered from `first_id`.
+        All batches of a dataset have one `metric`, which its jobs use, and one kind of id, and `keep` the same columns.
         `by_position` confirms that the dataset's batches without names have this one's features, in its order.
 
         With `reject_to`, up to `max_rejects` bad rows of files with ids or keys are listed in that file and left out, with a warning.
         Files that hold no rows are refused. With `allow_empty` this warns and returns None, or raises `ConflictError` if `batch` exists.
         """
         options = {"id_column": id_column, "vector_column": vector_column, "round_float64": round_float64}
+        first_id = None if first_id is None else operator.index(first_id)
 
-        def add(given, keep, stamp: str = "") -> ingest.Acknowledgement:
-            with inputs.opened(given, ids, metric=metric, keep=keep, **options) as source:
-                return ingest.ingest(
-                    self._config,
-                    self._etcd,
-                    dataset,
-                    source,
-                    batch,
-                    feed_stamp=stamp,
-                    by_position=by_position,
-                )
+        def store(source: Source, stamp: str = "") -> ingest.Acknowledgement:
+            given = {"feed_stamp": stamp, "by_position": by_position, "first_id": first_id}
+            return ingest.ingest(self._config, self._etcd, dataset, source, batch, **given)
+
+        def add(given, keep, stamp: str) -> ingest.Acknowledgement:
+            with feed.opened(given, keep) as source:
+                return store(source, stamp)
 
         paths = points if isinstance(points, list | tuple) else [points]
         if not paths or not all(isinstance(path, str | os.PathLike) for path in paths):
             if reject_to:
                 raise InputError("reject_to sets rows of files aside; filter points in memory yourself")
-            return add(points, keep).batch
+            with inputs.opened(points, ids, metric=metric, keep=keep, **options) as source:
+                return store(source).batch
+        if ids is not None:
+            raise InputError("files carry their own ids, or take a `first_id`; leave `ids` out")
         reading = Reading.of(id_column, vector_column, round_float64, metric)
         rejects = Rejects(reject_to, max_rejects, warnings.warn) if reject_to else None
-        feed = Feed(dataset, batch, paths, reading, inputs.names_in(keep), rejects)
+        feed = Feed(dataset, batch, paths, reading, inputs.names_in(keep), rejects, first_id)
         if not (answer := ingest_feed(self._config, self._etcd, feed, add)):
             warnings.warn(empty_feed_warning(feed, allow_empty), stacklevel=2)
         return answer and answer.batch

@@ -49,7 +49,7 @@ def register(commands) -> None:
         "orphans",
         _orphans,
         "list, adopt or discard files that the catalog has never heard of",
-        "`adopt` makes a folder the batch or the committed job that it was. `discard` deletes it for good. "
+        "`adopt` makes a folder the batch or the committed job that it was; name batches oldest first. `discard` deletes it for good. "
         "`copy FOLDER OUT` writes its Parquet files to a local folder. `write-off HOST...` lets jobs run after a "
         "restore without waiting for those hosts, whose orphans they may then leave out.",
     )
@@ -266,19 +266,27 @@ def _discard(config, etcd, chosen: list, even_last: bool) -> None:
 
 
 def _adopt(config, etcd, chosen: list, *, as_dropped: bool, is_named: bool) -> None:
-    """One that cannot be adopted does not hold up the others."""
+    """One that cannot be adopted holds up only those that would take its place in the order."""
     from kestrel.cluster.restore import adoption_order, orphans
 
-    failures, by_folder = [], {orphan.folder: orphan for orphan in chosen}
-    for folder, doubt in dict.fromkeys(by_folder).items() if is_named else adoption_order.steps(etcd):
+    failures, missed, by_folder = [], set(), {orphan.folder: orphan for orphan in chosen}
+    steps = list(adoption_order.as_named(etcd, list(by_folder))) if is_named else adoption_order.steps(etcd)
+    for folder, doubt, ahead_of, after in steps:
         if doubt:
             print(f"Left {folder}: {doubt}. Name it to adopt it, or discard it with --last-copy.")
             continue
         try:
+            for earlier in missed.intersection(after):
+                raise ConflictError(f"{folder} was named after {earlier}, and waits for it")
             orphan = by_folder.get(folder) or orphans.describe(etcd, folder)
-            print(orphans.adopt(config, etcd, orphan, as_dropped=as_dropped, is_named=is_named))
+            print(
+                orphans.adopt(
+                    config, etcd, orphan, as_dropped=as_dropped, is_named=is_named, ahead_of=ahead_of
+                )
+            )
         except KestrelError as error:
             failures.append(error)
+            missed.add(folder)
     if failures:
         raise type(failures[0])("; ".join(map(str, failures)))
 

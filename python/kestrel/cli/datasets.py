@@ -17,7 +17,8 @@ def register(commands) -> None:
         _ingest,
         "add points to a dataset; exit 0 is the acknowledgement",
         "Checks the input, and stores it as one batch, on as many hosts as the cluster keeps copies. A batch is known by its contents, so "
-        "the same command can be run again after any failure, and never adds its points twice.",
+        "the same command can be run again after any failure, and never adds its points twice. "
+        "Every row needs an identity: an id, a key, or a number from --first-id.",
     )
     parser.add_argument("dataset", metavar="DATASET")
     parser.add_argument(
@@ -27,7 +28,10 @@ def register(commands) -> None:
         "--batch", metavar="NAME", help="what `drop` will call it (default: from its contents)"
     )
     parser.add_argument(
-        "--first-id", type=int, default=0, metavar="ID", help="of the first row of .npy input (default: 0)"
+        "--first-id",
+        type=int,
+        metavar="ID",
+        help="number the rows from here; needed if they have neither ids nor a key",
     )
     add = parser.add_argument
     add(
@@ -88,22 +92,20 @@ def register(commands) -> None:
 
 
 def _ingest(arguments) -> None:
-    from kestrel.cluster.storage import feed
+    from kestrel.cluster.storage import feed, identity
     from kestrel.cluster.storage.ingest import ingest
     from kestrel.errors import InputError
     from kestrel.io.feeds import REJECTS_DEFAULT, Rejects
-    from kestrel.io.lake import copies
 
-    if not 0 <= arguments.first_id < 2**64:
-        raise InputError(f"--first-id is {arguments.first_id}; ids must be from 0 to 2^64 - 1")
     if arguments.max_rejects is not None and not arguments.reject_to:
         raise InputError("--max-rejects needs --reject-to FILE, so that no row is left out in silence")
     config, etcd = shared.connect(arguments)
     reading = shared.reading(arguments)
 
     def add(given, keep, stamp):
-        with copies.of_inputs(given, reading[:2], keep) as paths:
-            source = shared.open_input(arguments, paths, keep, arguments.first_id)
+        with files.opened(given, keep) as source:
+            if source.remark and identity.has_key(source):
+                print(f"note: {source.remark}", file=sys.stderr)
             try:
                 show = lambda rows: _status(f"stored {rows:,} of {source.points.rows:,} points")
                 return ingest(
@@ -115,6 +117,7 @@ def _ingest(arguments) -> None:
                     show,
                     stamp,
                     arguments.by_position,
+                    arguments.first_id,
                 )
             finally:
                 _status("")

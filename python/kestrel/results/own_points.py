@@ -100,12 +100,17 @@ def _opened(result: RowReader, points: Any, reading: dict[str, Any]) -> Iterator
         is_apart = is_each_given and report.get("repeats")
         sources = list(map(source_of, points if is_apart else [points]))
         has_repeats = report.get("repeats") and sum(each.points.rows for each in sources) > report["points"]
-        # A cluster numbers the rows of each batch by themselves, from a number that their digest chooses.
-        if (sources[0].is_numbered or has_repeats) and len(sources) < batches:
+        # A cluster numbers the rows of each batch by themselves, from its first id or a number that their digest chooses.
+        first_ids = report.get("first_ids", [None])
+        is_matrix = is_each_given and sources[0].has_default_ids and None not in first_ids
+        is_numbered = sources[0].is_numbered or is_matrix
+        if (is_numbered or has_repeats) and len(sources) < batches:
             if not is_each_given:
                 did = "left out the repeats among" if has_repeats else "numbered the rows of"
                 raise InputError(f"the job {did} {batches} batches; give --points once for each")
             sources = list(map(source_of, points))
+        if len(first_ids) == len(sources):
+            sources = list(map(_from_first_id, sources, first_ids))
         numbered = [(each, _first_row_number(each) if batches else 0) for each in sources]
         own = OwnPoints(numbered, _left_out(numbered, report) if has_repeats else {})
         rows = sum(each.points.rows for each in sources) - sum(map(len, own.left_out.values()))
@@ -133,14 +138,25 @@ def matrix_of(table: pa.Table, column: str = "vector") -> np.ndarray:
     return matrix
 
 
+def _from_first_id(source: Source, first_id: int | None) -> Source:
+    """Notes the first id of its batch, unless it has ids of its own."""
+    if first_id is None or not (source.is_numbered or source.has_default_ids):
+        return source
+    return source._replace(first_id=first_id, is_numbered=False)
+
+
 def _first_row_number(source: Source) -> int:
-    if not source.is_numbered:
-        return 0
-    return kept_files.first_row_number(_digest(source))
+    return kept_files.first_row_number(_digest(source)) if source.is_numbered else source.first_id
 
 
 def _digest(source: Source) -> str:
-    return kept_files.with_keys(source.points.validate(), source.kept)
+    return kept_files.with_keys(_points_digest(source), source.kept)
+
+
+def _points_digest(source: Source) -> str:
+    if source.first_id:
+        return kept_files.numbered_digest(source.points, source.first_id)
+    return source.points.validate()
 
 
 def _left_out(sources: list[tuple[Source, int]], report: dict[str, Any]) -> dict[int, np.ndarray]:
@@ -168,7 +184,7 @@ def _are_its_points(result: RowReader, own: OwnPoints) -> bool:
     in the input, so the vectors go to a temporary file.
     """
     if digest := result.report.get("points_digest"):
-        return int(digest, 16) == sum(int(source.points.validate(), 16) for source, _ in own.sources) % 2**128
+        return int(digest, 16) == sum(int(_points_digest(source), 16) for source, _ in own.sources) % 2**128
     if own.left_out and (marks := result.report.get("batch_digests")):
         given = (_digest(source)[: len(marks[0])] for source, _ in own.sources)
         if sorted(given) != sorted(marks):

@@ -269,7 +269,10 @@ def check_folder(
         # Each batch is numbered by itself, so only the order within one matters.
         if len(report.get("batches", ())) < 2:
             _refuse_inversion(paths, pieces, trusted_order, len(paths) == len(given))
-    if "batches" in report and any(isinstance(p, _RowGroups) and p.first_id is not None for p in points):
+    first_ids = report.get("first_ids", [None])
+    has_first_ids = None not in first_ids and len(first_ids) in (1, len(inputs))
+    is_numbered = any(isinstance(piece, _RowGroups) and piece.first_id is not None for piece in points)
+    if (has_first_ids and not report.get("repeats")) or ("batches" in report and is_numbered):
         points = _numbered_as_batches(inputs, Reading(*columns, True, claims.metric, trusted_order), report)
     if report.get("repeats") and all(isinstance(piece, _RowGroups) for piece in points):
         points = _without_repeats(
@@ -386,8 +389,11 @@ def _numbered_as_batches(inputs: Sequence[str | os.PathLike], reading: Reading, 
     """The pieces of an export's input, with the row numbers that `ingest` gave to each of the report's batches."""
     if (count := len(report["batches"])) not in (1, len(inputs)):
         raise InputError(f"the job numbered the rows of {count} batches; give one file or folder for each")
-    pieces = []
-    for paths in [inputs] if count == 1 else ([path] for path in inputs):
+    pieces, each = [], [inputs] if count == 1 else [[path] for path in inputs]
+    for paths, first_id in zip(each, report.get("first_ids", [None] * count), strict=True):
+        if first_id is not None:
+            pieces += _pieces(local_files(paths), list(reading[:2]), first_id=first_id)
+            continue
         source = open_files(paths, reading)
         is_keyless = source.was_numbered() and KEY_NAME not in report.get("kept", ())
         digest = kept_files.with_keys(source.points.validate(), None if is_keyless else source.kept)

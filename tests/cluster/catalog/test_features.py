@@ -10,6 +10,8 @@ import pytest
 from kestrel.cluster.catalog import admission, keys
 from kestrel.errors import ConflictError, InputError
 
+from tests.cluster.catalog.stored import without_ids
+
 NAMES, OTHER_ORDER = ("amount", "hour", "age"), ("age", "amount", "hour")
 VALUES = np.random.default_rng(0).standard_normal((400, 3), np.float32)
 FRAME = pd.DataFrame(VALUES, columns=NAMES).assign(id=np.arange(400))
@@ -55,7 +57,9 @@ def test_an_export_is_verified_against_files_in_any_order(rig, tmp_path):
     paths = [tmp_path / f"{number}.parquet" for number in range(2)]
     for number, (path, order) in enumerate(zip(paths, (NAMES, OTHER_ORDER), strict=True)):
         night(number, order).drop(columns="id").to_parquet(path)
-        rig.kestrel("ingest", "numbered", path, "--vector-column", ",".join(order))
+        rig.kestrel(
+            "ingest", "numbered", path, f"--first-id={500 * number}", "--vector-column", ",".join(order)
+        )
     rig.client.run("numbered", "numbered", 3)
     rig.kestrel("export", "numbered", tmp_path / "out")
     rig.kestrel("verify", *paths, tmp_path / "out", "--vector-column", ",".join(OTHER_ORDER))
@@ -99,8 +103,10 @@ def test_a_dataset_without_names_learns_them_and_still_knows_its_repeats(rig):
 def test_rows_whose_ids_were_overlooked_are_not_added_again(rig, tmp_path, first_id):
     frame = pd.DataFrame({"ID": np.arange(100) + 700, "vector": list(VALUES[:100])})
     command = "ingest", f"overlooked-{first_id}", tmp_path / "a.parquet", "--first-id", first_id
-    frame.drop(columns="ID").to_parquet(command[2])
-    rig.kestrel(*command)
+    if first_id:
+        rig.client.ingest(command[1], frame.drop(columns="ID"), first_id=first_id)
+    else:
+        without_ids.ingest_table(rig, command[1], frame.drop(columns="ID"))
     frame.to_parquet(command[2])
     assert "without their ids" in rig.kestrel(*command, check=False).stderr
     if not first_id:
@@ -110,11 +116,12 @@ def test_rows_whose_ids_were_overlooked_are_not_added_again(rig, tmp_path, first
 
 def test_a_dataset_whose_key_was_overlooked_goes_on_without_it_only_if_asked(rig, tmp_path):
     table = pa.table({"ID": [f"p{row}" for row in range(200)], "vector": list(VALUES[:200])})
-    first = ingest_without_names(rig, "keyless", table[:100].drop_columns("ID"))
+    without_ids.ingest_table(rig, "keyless", table[:100].drop_columns("ID"))
     with pytest.raises(InputError, match="--id-column none"):
         rig.client.ingest("keyless", table[100:])
-    assert rig.client.ingest("keyless", table[:100], id_column=None).folder == first.folder
-    assert rig.client.ingest("keyless", table[100:], id_column=None).kept == {}
+    with pytest.raises(ConflictError, match="without their ids"):
+        rig.client.ingest("keyless", table[:100], id_column=None, first_id=0)
+    assert rig.client.ingest("keyless", table[100:], id_column=None, first_id=0).kept == {}
     assert rig.client.ingest("keyed", table).kept == {"key": "string"}
     paths = [tmp_path / f"{number}.parquet" for number in range(2)]
     for number, path in enumerate(paths):
@@ -145,10 +152,10 @@ def test_the_names_come_back_with_a_backup_and_with_an_orphan(rig):
 
 def test_a_feed_whose_ids_were_overlooked_can_go_on_numbering_its_rows(rig, tmp_path):
     frame = pd.DataFrame({"ID": np.arange(100) % 7, "vector": list(VALUES[:100])})
-    command = "ingest", "still-numbered", tmp_path / "a.parquet"
+    command = "ingest", "still-numbered", tmp_path / "a.parquet", "--first-id=0"
     frame.drop(columns="ID").to_parquet(command[2])
     rig.kestrel(*command)
     frame.to_parquet(command[2])
     assert "already has" in rig.kestrel(*command, "--id-column", "none").stdout
-    rig.client.ingest(command[1], frame.assign(vector=list(VALUES[100:200])), id_column=None)
+    rig.client.ingest(command[1], frame.assign(vector=list(VALUES[100:200])), id_column=None, first_id=100)
     assert rig.client.run(command[1], command[1], 3).report["points"] == 200

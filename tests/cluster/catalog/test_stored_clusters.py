@@ -21,7 +21,7 @@ from kestrel.cluster.etcd.server import find_binary
 from kestrel.cluster.host.layout import BLOCK, reserve_ports
 from kestrel.cluster.repair import health
 
-from tests.cluster.catalog.stored.make import OPTIONS, table
+from tests.cluster.catalog.stored.make import FIRST_IDS, OPTIONS, table, write
 from tests.cluster.conftest import Rig
 from tests.cluster.repair.test_racks import is_spread, name_racks
 from tests.cluster.restore.test_own_etcd_restore import OwnEtcd
@@ -143,6 +143,8 @@ def test_it_opens_whole_and_takes_new_work(stored):
     check_the_unfinished_jobs(stored)
     check_the_orphan(stored)
     check_new_batches_and_jobs(stored)
+    if "bare_orphan" in stored.listed:
+        check_that_batches_without_ids_are_added_to(stored)
     if stored.release != "6ea3dbd":
         check_that_it_spreads_over_racks(stored)
 
@@ -207,7 +209,15 @@ def check_that_only_what_was_given_up_is_collected(stored):
 
 def check_that_nothing_is_ingested_twice(stored):
     for _, dataset, path, _, batch, *options in stored.listed["ingests"]:
-        if batch in ("tuesday", "thursday"):
+        if dataset == "keyed" and batch == "tuesday":
+            refused = stored.kestrel(
+                "ingest", dataset, stored.folder / path, "--id-column=payment", check=False
+            )
+            assert "already batch tuesday of dataset keyed, without their ids" in refused.stderr
+        elif dataset in FIRST_IDS and not options:
+            refused = stored.kestrel("ingest", dataset, stored.folder / path, check=False)
+            assert refused.returncode == errors.InputError.exit_code and "--first-id" in refused.stderr
+        elif batch in ("tuesday", "thursday"):
             again = stored.json("ingest", dataset, stored.folder / path, *options)
             assert (again["name"], again["new"]) == (batch, False)
 
@@ -233,7 +243,10 @@ def check_the_unfinished_jobs(stored):
 def check_the_orphan(stored):
     refused = stored.kestrel("run", "named", "--job=early", check=False)
     assert refused.returncode == errors.ConflictError.exit_code
-    stored.kestrel("orphans", "adopt", "--all")
+    said = stored.kestrel("orphans", "adopt", "--all").stdout
+    if stored.release != "99d274fb":  # Their restores kept no history, so nothing proves the orphan's place.
+        assert "It would follow monday" in said
+        stored.kestrel("orphans", "adopt", stored.listed["orphan"])
     assert [batch["name"] for batch in stored.json("batches", "named")] == ["monday", "tuesday", "orphan"]
 
 
@@ -241,7 +254,8 @@ def check_new_batches_and_jobs(stored):
     by_position = ["--by-position"] * (stored.release in ("6ea3dbd", "08b52fe"))  # They recorded no names.
     for number, (dataset, options) in enumerate(OPTIONS.items(), 100):
         pq.write_table(table(dataset, number), path := stored.folder / f"inputs/{dataset}-new.parquet")
-        assert stored.json("ingest", dataset, path, "--batch=new", *by_position, *options)["new"]
+        key = ["--id-column=payment"] * (dataset == "keyed")  # The column that it has kept becomes its key.
+        assert stored.json("ingest", dataset, path, "--batch=new", *by_position, *options, *key)["new"]
         digest = digest_of_run(stored, dataset, f"new-{dataset}", "--k=3")
         rows = stored.rows(dataset, *(batch["name"] for batch in stored.json("batches", dataset)))
         if dataset == "keyed":  # Its rows are numbered by batch, so one process would give them other ids.
@@ -251,3 +265,19 @@ def check_new_batches_and_jobs(stored):
             assert digest == digest_of(
                 rows, 3, metric="cosine" if dataset == "angles" else "euclidean", **columns
             )
+
+
+def check_that_batches_without_ids_are_added_to(stored):
+    inputs, bare = stored.folder / "inputs", ["monday", "tuesday", "orphan"]
+    assert not stored.json("ingest", "matrix", inputs / "matrix-monday.npy", "--first-id=0")["new"]
+    for first_id in (0, 5000):
+        refused = stored.kestrel(
+            "ingest", "bare", inputs / "bare-monday.parquet", "--first-id", first_id, check=False
+        )
+        assert "already batch monday of dataset bare, without their ids" in refused.stderr
+    for number, dataset in enumerate(FIRST_IDS, 200):
+        path = stored.folder / write(stored.folder, dataset, "new", number)
+        assert stored.json("ingest", dataset, path, "--batch=new", "--first-id=5000")["new"]
+    stored.kestrel("run", "bare", "--job=new-bare", "--k=3")
+    stored.kestrel("export", "new-bare", out := stored.folder / "export-new-bare")
+    stored.kestrel("verify", *(inputs / f"bare-{batch}.parquet" for batch in [*bare, "new"]), out)

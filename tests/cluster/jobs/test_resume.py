@@ -27,7 +27,7 @@ WORDS = [f"--{name}={value}" for name, value in OPTIONS.items()]
 @pytest.fixture(scope="module")
 def shared_rig(start_module_rig):
     rig = start_module_rig(3, stall_seconds=8)
-    rig.client.ingest("cloud", cloud(40_000))
+    rig.client.ingest("cloud", cloud(40_000), first_id=0)
     rig.client.ingest("small", rig.points(300))
     rig.calm = rig.client.run("cloud", "calm", **OPTIONS).report
     return rig
@@ -95,7 +95,7 @@ def test_a_job_that_is_cancelled_again_and_again_goes_on_under_one_plan_and_one_
 
 
 def test_tasks_that_are_cancelled_as_they_compute_do_not_fetch_their_points_again(rig):
-    rig.client.ingest("hard", np.random.default_rng(1).standard_normal((60_000, 48), np.float32))
+    rig.client.ingest("hard", np.random.default_rng(1).standard_normal((60_000, 48), np.float32), first_id=0)
     rig.arm("task.home.computed", "always hold")
     rig.kestrel("run", "hard", "--job=cut", "--detach", "--regions=3", "--parts=1", "--segments=1")
     folder = records.find(rig.etcd, "cut").folder
@@ -297,7 +297,7 @@ def test_a_job_that_resumes_does_not_wait_for_nodes_that_were_retired_before_it(
         rig.kestrel("drain", node)
         if not are_still_on:
             rig.kill(node)
-    rig.client.ingest("cloud", cloud(40_000))
+    rig.client.ingest("cloud", cloud(40_000), first_id=0)
     held_at(rig, "night", "finish", "--max-replication=1")
     rig.client.cancel("night")
     release(rig)

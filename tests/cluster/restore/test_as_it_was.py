@@ -28,10 +28,6 @@ def signed(rig) -> pa.Table:
     return rig.points(5000).set_column(0, "id", [ids]).append_column("card", [ids % 7])
 
 
-def without_ids(rig) -> pa.Table:
-    return rig.points(50).drop_columns("id")
-
-
 def notes(rig, name: str) -> list:
     return list(rig.cluster.dir.glob(f"node*/labels/{name}"))
 
@@ -60,10 +56,6 @@ def story(start_module_rig):
     ingest("wider", with_amounts(20, np.int64), keep="amount")
     ingest("named", features(0, "abc"))
     angles = ingest("angles", features(0, "bca"), metric="cosine").folder
-    for dataset in ("reversed", "grown", "alike", "amid"):
-        ingest(dataset, without_ids(rig))
-    for dataset in ("amid-kept", "standing"):
-        ingest(dataset, without_ids(rig).append_column("time", [range(5, 55)]), keep="time")
     copied = ingest("signs", signed(rig), keep="card").folder
     client.drop("gone", "b"), client.drop("held", "b")
     deleted = client.run("jobs", "deleted", 2, regions=1).record.folder
@@ -84,13 +76,6 @@ def story(start_module_rig):
     ingest = client.ingest
     ingest("days", rig.points(20, 50), batch=DAYS[-1])
     ingest("named", features(20, "cba"))
-    ingest("alike", pa.concat_tables([without_ids(rig)[:1], rig.points(60, 5).drop_columns("id")]))
-    before, after = (rig.points(5, seed).drop_columns("id") for seed in (5, 6))
-    ingest("amid", amid := pa.concat_tables([before, without_ids(rig), after]))
-    ingest("amid-kept", amid.append_column("time", [range(60)]), keep="time")
-    ingest("standing", amid.append_column("time", [range(100, 160)]), keep="time")
-    ingest("reversed", without_ids(rig)[::-1])
-    ingest("grown", pa.concat_tables([without_ids(rig), rig.points(5, 5).drop_columns("id")]))
     ingest("signs", rig.points(20, 2**63).append_column("card", [np.arange(20, dtype=np.int32)]), keep="card")
     rig.kestrel("orphans", "copy", copied, rig.folder / "copy")
     advice = rig.kestrel("orphans", "copy", angles, rig.folder / "angles").stdout
@@ -104,17 +89,7 @@ def test_batches_keep_the_order_of_their_ingests(story):
 
 @pytest.mark.parametrize(
     ("dataset", "count"),
-    {
-        "wider": 2,
-        "named": 2,
-        "reversed": 1,
-        "grown": 1,
-        "alike": 2,
-        "amid": 1,
-        "amid-kept": 1,
-        "standing": 2,
-        "signs": 1,
-    }.items(),
+    {"wider": 2, "named": 2, "signs": 1}.items(),
 )
 def test_adoption_takes_just_what_an_ingest_would(story, dataset, count):
     assert len(story.client.batches(dataset)) == count
@@ -171,19 +146,17 @@ def steps_for_early_orphans(rig, dataset: str, seconds: dict[str, int]) -> list[
         rig.etcd.put(keys.label(batch.folder), {"manifest": Manifest(name, []).encode(), "records": records})
         rig.etcd.put(keys.orphan(batch.folder, "node0"), {"bytes": 1, "sealed": True})
     return [
-        (folder[-1], bool(doubt)) for folder, doubt in adoption_order.steps(rig.etcd) if dataset in folder
+        (step.folder[-1], bool(step.doubt))
+        for step in adoption_order.steps(rig.etcd)
+        if dataset in step.folder
     ]
 
 
-def test_the_orphans_of_an_earlier_release_go_by_their_times_unless_those_tie(story):
-    steps = steps_for_early_orphans(story.rig, "early", {"c": 1, "a": 2, "b": 3, "d": 3})
-    assert steps == [("c", False), ("a", False), ("b", True), ("d", True)]
-
-
-def test_they_wait_for_the_hosts_that_may_have_older_ones(story):
+def test_the_orphans_of_an_earlier_release_wait_for_the_hosts_that_may_have_older_ones(story):
     story.rig.etcd.put(keys.unheard("node9"), "host9")
     try:
         assert steps_for_early_orphans(story.rig, "waiting", {"b": 2}) == [("b", True)]
     finally:
         story.rig.etcd.put(keys.unheard("node9"), "")  # It is written off.
-    assert steps_for_early_orphans(story.rig, "waiting", {"a": 1}) == [("a", False), ("b", False)]
+    assert steps_for_early_orphans(story.rig, "waiting", {}) == [("b", False)]
+    assert steps_for_early_orphans(story.rig, "waiting", {"a": 1}) == [("a", True), ("b", True)]

@@ -6,8 +6,8 @@ import pytest
 from kestrel.cluster.catalog import keys
 from kestrel.cluster.config import CATALOG_ID_FILE
 
+from tests.cluster.catalog.stored import without_ids
 from tests.cluster.restore.test_across_a_restore import restore
-from tests.known.marks import known
 
 
 def names(rig, dataset: str) -> str:
@@ -15,7 +15,7 @@ def names(rig, dataset: str) -> str:
 
 
 def add(rig, dataset: str, name: str) -> str:
-    return rig.client.ingest(dataset, rig.points(20, ord(name)), batch=name).folder
+    return rig.client.ingest(dataset, rig.points(20, sum(map(ord, name))), batch=name).folder
 
 
 def at(second: int) -> str:
@@ -35,50 +35,78 @@ def wait_for_labels(rig) -> None:
         rig.wait_for_a_collection(node)
 
 
+def adopt(rig, folders: dict, dataset: str, order: str, **options):
+    return rig.kestrel("orphans", "adopt", *(folders[dataset, name] for name in order), **options)
+
+
 @pytest.fixture(scope="module")
 def upgraded(start_module_rig):
-    """The backup has `a`. The records of the batches with capital letters are as a client of 91b70f1 left them."""
+    """The backup has `a`. The records of the batches without small letters are as a client of 91b70f1 left them.
+
+    Its clock ran backwards. In the datasets that end in a batch's name, that batch was taken without ids.
+    """
     rig = start_module_rig(2)
-    seconds = {"mixed": {"B": 1, "c": 2, "D": 3}, "tied": {"b": 1, "C": 1, "D": 2}}
-    seconds |= {"twice": {"B": 1, "C": 2, "D": 3}, "slow": {"B": 2, "C": 1}}
-    for dataset in seconds:
-        add(rig, dataset, "a")
+    later = {"mixed": "BcD", "slow": "BC", "twice": "BCD", "lone": "B", "ahead": "bCd", "taken": "BC"}
+    later |= {"days": ["2026-03-02", "2026-03-01"], "beside-a": "bc", "resent-b": "b", "revived-a": "b"}
+    first = {dataset: add(rig, dataset, "a") for dataset in later}
+    for dataset in ("beside-a", "revived-a"):
+        without_ids.rewrite(rig, dataset, "a", keyed_digest="a" * 32)
     rig.kestrel("backup", rig.folder / "backup")
-    folders = {(dataset, name): add(rig, dataset, name) for dataset in seconds for name in seconds[dataset]}
+    folders = {(dataset, name): add(rig, dataset, name) for dataset in later for name in later[dataset]}
     restore(rig)
     wait_for_labels(rig)
     for (dataset, name), folder in folders.items():
         label = rig.etcd.get(keys.label(folder))
         record = label.value["records"][keys.batch(dataset, name)]
-        record["ingested_at"] = at(seconds[dataset][name])
+        record["ingested_at"] = at(9 - later[dataset].index(name))
         record["ordinal"] *= name.islower()
+        record["keyed_digest"] = "b" * 32 * dataset.endswith(f"-{name}")
         if (dataset, name) == ("twice", "C"):  # Its holders have saved the label again since an adoption.
             record["ordinal"] = [0, 0, 1, 1]
         rig.etcd.put(label.key, label.value)
     add(rig, "mixed", "E"), forget_ordinal(rig, "mixed", "E")
-    add(rig, "mixed", "f")
-    rig.kestrel("orphans", "adopt", "--all")
-    return rig, folders
+    add(rig, "mixed", "f"), add(rig, "resent-b", "c")
+    rig.client.ingest("taken", rig.points(20, 1000), batch="B")
+    rig.etcd.put(keys.removed(first["revived-a"]), True)  # As if it had been dropped to make way for `b`.
+    return rig, folders, rig.kestrel("orphans", "adopt", "--all").stdout
 
 
-def test_batches_of_two_releases_keep_their_order(upgraded):
-    assert names(upgraded[0], "mixed") == "aBcDEf"
+@pytest.mark.parametrize(
+    ("dataset", "given", "order"),
+    [("mixed", "BcD", "aBcDEf"), ("slow", "BC", "aBC"), ("twice", "CBD", "aCBD")],
+)
+def test_orphans_whose_labels_lack_an_order_are_left_and_take_the_one_that_is_given(
+    upgraded, dataset, given, order
+):
+    rig, folders, said = upgraded
+    assert set(given).isdisjoint(names(rig, dataset)) and f"name the orphans of dataset {dataset}" in said
+    adopt(rig, folders, dataset, given)
+    assert names(rig, dataset) == order
 
 
-def test_what_an_earlier_adoption_left_in_some_labels_changes_no_order(upgraded):
-    assert names(upgraded[0], "twice") == "aBCD"
+@pytest.mark.parametrize(("dataset", "order"), [("lone", "aB"), ("days", "a2026-03-012026-03-02")])
+def test_those_whose_places_are_proved_or_follow_from_their_names_are_adopted(upgraded, dataset, order):
+    assert names(upgraded[0], dataset) == order
 
 
-@known("their labels have no other order")
-def test_a_slow_clock_of_an_earlier_release_does_not_reorder_orphans(upgraded):
-    assert names(upgraded[0], "slow") in ("a", "aBC")
+def test_the_order_that_is_given_holds_beside_a_later_batch_that_was_adopted_first(upgraded):
+    rig, folders, _ = upgraded
+    adopt(rig, folders, "ahead", "d"), adopt(rig, folders, "ahead", "Cb")
+    assert names(rig, "ahead") == "aCbd"
 
 
-def test_those_that_tie_are_left_to_be_named_and_so_are_the_later_ones(upgraded):
-    rig, folders = upgraded
-    assert names(rig, "tied") == "a"
-    rig.kestrel("orphans", "adopt", *(folders["tied", name] for name in "CbD"))
-    assert names(rig, "tied") == "aCbD"
+def test_one_that_cannot_be_adopted_is_not_overtaken(upgraded):
+    rig, folders, _ = upgraded
+    assert "waits for it" in adopt(rig, folders, "taken", "BC", check=False).stderr
+    rig.client.drop("taken", "B")
+    adopt(rig, folders, "taken", "BC")
+    assert names(rig, "taken") == "aBC"
+
+
+def test_a_batch_without_ids_is_joined_unasked_only_by_those_that_stood_beside_it(upgraded):
+    rig, _, said = upgraded
+    assert [names(rig, dataset) for dataset in ("beside-a", "resent-b", "revived-a")] == ["abc", "ac", "a"]
+    assert said.count("batch b may repeat rows of batch") == 2
 
 
 def test_a_batch_of_a_catalog_that_was_founded_anew_follows_the_backups(start_rig):
@@ -132,15 +160,22 @@ def restored_twice(start_module_rig):
 def test_an_orphan_precedes_a_later_batch_of_a_backup_that_was_taken_beside_it(
     restored_twice, dataset, order
 ):
-    assert names(restored_twice[0], dataset) == order
+    rig, folders, _ = restored_twice
+    assert names(rig, dataset) == order[1]
+    adopt(rig, folders, dataset, order[::2])
+    assert names(rig, dataset) == order
 
 
 def test_what_an_earlier_release_adopted_does_not_pass_for_a_later_ingest(restored_twice):
-    assert names(restored_twice[0], "adopted") == "AC"
-
-
-def test_an_order_that_nothing_proves_and_the_clocks_deny_is_left_to_the_operator(restored_twice):
+    """Nothing proves the order, though the clocks agree with it."""
     rig, folders, said = restored_twice
-    assert names(rig, "unseen") == "B" and "It would follow B" in said
-    rig.kestrel("orphans", "adopt", *(folders["unseen", name] for name in "AC"))
+    assert names(rig, "adopted") == "A" and "It would follow A" in said
+    adopt(rig, folders, "adopted", "C")
+    assert names(rig, "adopted") == "AC"
+
+
+def test_an_orphan_that_no_node_had_reported_follows_the_backups_batches(restored_twice):
+    rig, folders, _ = restored_twice
+    assert names(rig, "unseen") == "B"
+    adopt(rig, folders, "unseen", "AC")
     assert names(rig, "unseen") == "BAC"

@@ -9,6 +9,8 @@ import pyarrow.parquet as pq
 import pytest
 from kestrel import errors
 from kestrel.cluster.catalog import keys, pins
+from kestrel.cluster.restore import copied_files
+from kestrel.cluster.restore.labels import batch_in
 from kestrel.cluster.restore.removals import Removals, was_removed
 
 from tests.cluster.restore.test_across_a_restore import restore
@@ -54,25 +56,20 @@ def restored(start_module_rig):
     for dataset in revived:
         rig.client.ingest(dataset, rows, batch="b", keep="card")
         rig.client.run(dataset, dataset, 3)  # Its kept columns hold the batch on the disks.
-    feed = rig.points(500).drop_columns("id").append_column("card", [range(500)])
-    rig.client.ingest("corrected", feed, batch="b", keep="card")
-    rig.client.run("corrected", "corrected", 3)
     rig.kestrel("backup", rig.folder / "backup")
-    for dataset in (*revived, "corrected"):
+    for dataset in revived:
         rig.client.drop(dataset, "b")
     orphans = {name: rig.client.ingest(name, rows, batch="b", keep="card").folder for name in revived}
     orphans["cards"] = rig.client.ingest("cards", rig.points(100), batch="b").folder
-    orphans["matrix"] = rig.client.ingest("matrix", np.eye(20, dtype=np.float32)).folder
+    orphans["matrix"] = rig.client.ingest("matrix", np.eye(20, dtype=np.float32), first_id=0).folder
     angles = pa.table(
         dict(zip("abc", np.random.default_rng(0).standard_normal((3, 2000), np.float32), strict=True))
     )
     for name, keep in (("angles", ()), ("kept-angles", "card")):
         table = angles.append_column("card", [range(2000)])
         orphans[name] = rig.client.ingest(
-            name, table, batch="b", vector_column=list("abc"), keep=keep, metric="cosine"
+            name, table, batch="b", vector_column=list("abc"), keep=keep, metric="cosine", first_id=0
         ).folder
-    orphans["corrected"] = rig.client.ingest("corrected", feed[1:], batch="again", keep="card").folder
-    orphans["mended"] = rig.client.ingest("mended", rig.points(500).drop_columns("id")).folder
     orphans["night"] = rig.client.run("cards", "night", 3).record.folder
     rig.until((rig.config.nodes["node0"].dir / "labels" / f"{orphans['night']}.sealed").exists)
     restore(rig)
@@ -112,13 +109,14 @@ def test_an_adopted_result_holds_its_batch_through_a_remake(restored):
     rig.until(lambda: orphans["cards"] not in rig.folders_on_disks())
 
 
-def test_the_ids_in_the_copy_of_a_matrix_are_still_only_the_numbers_of_its_rows(restored, tmp_path):
+def test_the_copy_of_a_matrix_that_was_given_no_ids_has_none(restored, tmp_path):
     rig, orphans = restored
-    rig.kestrel("orphans", "copy", orphans["matrix"], tmp_path / "copy")
-    rig.client.ingest("matrices", 2 * np.eye(20, dtype=np.float32))
-    rig.kestrel("ingest", "matrices", tmp_path / "copy")
-    with pytest.raises(errors.JobFailedError, match="only the numbers of its rows"):
-        rig.client.run("matrices", "matrices", 3, on_repeat="first")
+    label = rig.etcd.get(keys.label(orphans["matrix"])).value
+    stored = replace(batch_in(label)[1], has_default_ids=True, first_id=None)
+    rig.kestrel("orphans", "copy", orphans["matrix"], copy := tmp_path / "copy")
+    copied_files.as_ingested(copy, stored)
+    with pytest.raises(errors.InputError, match="neither ids nor a key"):
+        rig.client.ingest("matrices", copy)
 
 
 @pytest.mark.parametrize("dataset", ["angles", "kept-angles"])
@@ -133,21 +131,6 @@ def test_under_cosine_a_copy_that_was_ingested_is_not_counted_again_with_its_orp
         in rig.kestrel("orphans", "adopt", orphans[dataset], check=False).stderr
     )
     assert [batch.name for batch in rig.client.batches(dataset)] == ["copy"]
-
-
-def test_nor_is_an_orphan_whose_feed_was_mended_and_sent_again(restored):
-    rig, orphans = restored
-    rig.client.ingest("mended", rig.points(501).drop_columns("id")[1:])
-    assert "cannot stand beside" in rig.kestrel("orphans", "adopt", orphans["mended"], check=False).stderr
-
-
-def test_nor_a_mended_feed_beside_its_original_whose_drop_was_undone(restored):
-    rig, orphans = restored
-    refusal = rig.kestrel("orphans", "adopt", orphans["corrected"], check=False).stderr
-    assert "`kestrel drop corrected b`" in refusal
-    rig.client.drop("corrected", "b")
-    rig.kestrel("orphans", "adopt", orphans["corrected"])
-    assert [batch.name for batch in rig.client.batches("corrected")] == ["again"]
 
 
 def test_a_node_that_returns_late_reports_no_drop_of_what_has_been_adopted_since(restored, tmp_path):

@@ -14,6 +14,8 @@ from kestrel.cluster.etcd import Put
 from kestrel.cluster.storage.upload import Upload
 from kestrel.io import kept_files
 
+from tests.cluster.catalog.stored import without_ids
+
 
 def cards(rig, first: int = 0) -> pa.Table:
     keys = [f"card-{row:05}" for row in range(first, first + 600)]
@@ -81,7 +83,7 @@ def test_points_that_are_other_only_while_they_are_stored_add_nothing(rig, tmp_p
 
     monkeypatch.setattr(Upload, "store", store_other_points)
     with pytest.raises(errors.InputError, match="start again once nothing writes to"):
-        rig.client.ingest(name := f"mapped-{given}", tmp_path if given == "file" else mapped)
+        rig.client.ingest(name := f"mapped-{given}", tmp_path if given == "file" else mapped, first_id=0)
     assert name not in [dataset.name for dataset in datasets.list_datasets(rig.etcd)]
 
 
@@ -99,26 +101,12 @@ def test_keyed_rows_in_another_order_are_the_same_batch(rig):
     assert len(rig.client.batches("reordered")) == 1
 
 
-def test_rows_without_ids_in_another_order_are_not_added_twice(rig):
-    """A table that is compacted between two tries is delivered so. Each point would be its own neighbour."""
-    table = rig.points(3000).drop_columns("id")
-    first = rig.client.ingest("shuffled", table)
-    for name in (None, "again", first.name):
-        with pytest.raises(errors.ConflictError, match=f"already batch {first.name} .* in another order"):
-            rig.client.ingest("shuffled", table[::-1], batch=name)
-    assert rig.client.ingest("shuffled", table).folder == first.folder
-    with pytest.raises(errors.ConflictError, match=f"already batch {first.name} .* in part"):
-        rig.client.ingest("shuffled", table[1:])
-    rig.client.ingest("shuffled", rig.points(2999, 1).drop_columns("id"))
-    assert len(rig.client.batches("shuffled")) == 2
-
-
 @pytest.mark.parametrize("first", ["id_column", "keep"])
 def test_the_same_rows_are_not_added_once_with_their_key_and_once_without(rig, first):
-    second = "keep" if first == "id_column" else "id_column"
-    batch = rig.client.ingest(f"twice-{first}", cards(rig), **{first: "card"})
-    with pytest.raises(errors.ConflictError, match=f"already batch {batch.name} .* --id-column"):
-        rig.client.ingest(f"twice-{first}", cards(rig), **{second: "card"})
+    readings = [{"id_column": "card"}, {"keep": "card", "first_id": 0}][:: 1 if first == "id_column" else -1]
+    rig.client.ingest(f"twice-{first}", cards(rig), **readings[0])
+    with pytest.raises((errors.ConflictError, errors.InputError), match="--id-column"):
+        rig.client.ingest(f"twice-{first}", cards(rig), **readings[1])
 
 
 def test_the_order_of_a_dictionary_inside_a_kept_column_is_no_difference(rig):
@@ -147,7 +135,7 @@ def test_a_key_is_refused_twice_in_a_batch_and_fails_a_job_if_two_batches_have_i
 
 def as_an_earlier_release_recorded(rig, dataset: str) -> None:
     for entry in rig.etcd.list(keys.batch(dataset)):
-        newer = ("key", "keyed_digest", "has_own_ids", "first_row", "parts", "ordinal")
+        newer = ("key", "keyed_digest", "first_id", "ordinal")
         value = {name: value for name, value in entry.value.items() if name not in newer}
         rig.etcd.txn(then=[Put(entry.key, value)])
 
@@ -157,7 +145,7 @@ def test_batches_whose_records_do_not_name_their_key_are_checked_for_repeats(rig
     keyed, keyless = f"keyed-{metric}", f"keyless-{metric}"
     for name, first in {"monday": 0, "tuesday": 599}.items():
         rig.client.ingest(keyed, cards(rig, first), batch=name, id_column="card", metric=metric)
-        rig.client.ingest(keyless, cards(rig, first), batch=name, keep="card", metric=metric)
+        without_ids.ingest_table(rig, keyless, cards(rig, first), batch=name, keep="card", metric=metric)
     for dataset in (keyed, keyless):
         as_an_earlier_release_recorded(rig, dataset)
     with pytest.raises(errors.JobFailedError, match="'card-00599' appears in both batch monday and batch"):
@@ -225,22 +213,10 @@ def test_dictionaries_that_are_too_many_for_one_index_are_compared_or_refused(ri
         ingest(100, 0, name="other")
 
 
-def test_rows_without_keys_that_swap_their_kept_values_are_not_the_same_batch(rig):
-    def ingest(rows: list[int]):
-        table = rig.points(600).take(rows).set_column(0, "card", pa.array([None, None, "a"]))
-        return rig.client.ingest(
-            "keyless", table.append_column("amount", [[5, 6, 7]]), id_column="card", keep="amount"
-        )
-
-    assert ingest([0, 1, 2]).folder == ingest([0, 1, 2]).folder
-    with pytest.raises(errors.ConflictError, match="has other values of amount"):
-        ingest([1, 0, 2])
-
-
-@pytest.mark.parametrize("rival", ["reordered", "reordered with keys", "other rows"])
+@pytest.mark.parametrize("rival", ["reordered with keys", "other rows"])
 def test_the_same_rows_in_two_orders_are_not_both_added_by_ingests_at_once(rig, monkeypatch, rival):
     name, record, landed = "raced-" + rival.replace(" ", "-"), admission.Vacancy.record, []
-    reading = {"id_column" if "keys" in rival else "keep": "card"}
+    reading = {"id_column": "card"}
     rig.client.ingest(name, cards(rig, 5000), **reading)
 
     def let_the_rival_land_first(*arguments):
@@ -249,28 +225,14 @@ def test_the_same_rows_in_two_orders_are_not_both_added_by_ingests_at_once(rig, 
         return record(*arguments)
 
     monkeypatch.setattr(admission.Vacancy, "record", let_the_rival_land_first)
-    if rival == "reordered":
-        with pytest.raises(errors.ConflictError, match="in another order"):
-            rig.client.ingest(name, cards(rig), **reading)
-    else:
-        assert (rig.client.ingest(name, cards(rig), **reading).folder == landed[0].folder) == (
-            "keys" in rival
-        )
+    assert (rig.client.ingest(name, cards(rig), **reading).folder == landed[0].folder) == ("keys" in rival)
     assert len(rig.client.batches(name)) == 2 + (rival == "other rows")
-
-
-def test_a_batch_of_an_earlier_release_can_be_sent_again_beside_its_rows_in_another_order(rig):
-    table = rig.points(700).drop_columns("id")
-    first = rig.client.ingest("beside", table)
-    as_an_earlier_release_recorded(rig, "beside")
-    rig.client.ingest("beside", table[::-1])
-    assert rig.client.ingest("beside", table).folder == first.folder
 
 
 def test_a_series_that_an_earlier_release_numbered_is_not_added_again_with_its_ids(rig):
     """That release passed over the index. A nightly script sends again what it is not sure of."""
     series = rig.points(700, 9000).to_pandas().set_index("id")["vector"]
-    first = rig.client.ingest("series", series.reset_index(drop=True))
+    first = without_ids.ingest_table(rig, "series", series.reset_index(drop=True).to_frame())
     as_an_earlier_release_recorded(rig, "series")
     with pytest.raises(errors.ConflictError, match=f"already batch {first.name} .* without their ids"):
         rig.client.ingest("series", series)
@@ -290,7 +252,10 @@ def test_a_dataset_that_does_not_keep_a_frames_index_names_it_and_takes_the_fram
     """An earlier release dropped an evenly spaced index of `keep`, and kept any other."""
     vectors = np.stack(rig.points(700).to_pandas()["vector"])
     frame = pa.table({"amount": np.ones(700)}).to_pandas().rename_axis("card")
-    first = rig.client.ingest("kept-index", vectors, keep=frame.reset_index(drop=True))
+    first = rig.client.ingest("kept-index", vectors, first_id=0, keep=frame.reset_index(drop=True))
     with pytest.raises(errors.InputError, match="keeps amount, and this batch amount, card"):
-        rig.client.ingest("kept-index", vectors, keep=frame)
-    assert rig.client.ingest("kept-index", vectors, keep=frame.reset_index(drop=True)).folder == first.folder
+        rig.client.ingest("kept-index", vectors, first_id=0, keep=frame)
+    assert (
+        rig.client.ingest("kept-index", vectors, first_id=0, keep=frame.reset_index(drop=True)).folder
+        == first.folder
+    )

@@ -215,7 +215,7 @@ def test_every_way_in_gives_the_same_rows(rig, tmp_path, form):
                 assert_same(by_command(points, given), given, f"the command, {ids}")
             # A job takes a second, so each form is ingested with one kind of id.
             if number == place % len(kinds):
-                rig.client.ingest(form, points, **options)
+                rig.client.ingest(form, points, first_id=0 if ids == "none" else None, **options)
                 assert_same(rig.client.run(form, form, K).to_arrow(), given, f"ingest, {ids}")
 
 

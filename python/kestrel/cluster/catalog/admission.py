@@ -8,12 +8,10 @@ and its `Vacancy` holds only until something happens that could change the verdi
 
 So slices that are alike, and have different rows, never make each other try again.
 
-Where those keys cannot tell, a vacancy is *exclusive*: any new batch ends it, and filling it ends all others. That is so
-for a candidate that brings a finer unit of time, and for one that shares rows with another ingest's `offer`.
+The vacancy of a candidate that brings a finer unit of time is *exclusive*: any new batch ends it, and filling it ends all others.
 See journal/designs/one-admission.md.
 """
 
-import contextlib
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from dataclasses import dataclass
 from typing import NamedTuple
@@ -21,14 +19,14 @@ from typing import NamedTuple
 from kestrel.cluster.catalog import catalog, generations, keys, summary
 from kestrel.cluster.catalog.manifest import Batch, Manifest, sign_conflict
 from kestrel.cluster.catalog.summary import Shape
-from kestrel.cluster.errors import Rejected
 from kestrel.cluster.etcd import Absent, Clause, Created, Etcd, Get, Outcome, Put, Unchanged
+from kestrel.core.result_format import ENGINE_ID_TYPE
 from kestrel.errors import ConflictError, InputError, KestrelError
 from kestrel.io.columns import line_up
 
-#: How a batch overlaps with a candidate that has some of its rows, or all of them and more.
-IN_PART = "in part"
-_SAME_IDS = "give every batch the same --id-column, of one type, or `--id-column none`"
+#: Says whether a live batch has all of a candidate's rows and no others, where its record alone does not show that.
+HasRowsOf = Callable[[Batch], bool]
+_SAME_IDS = "give every batch the same --id-column, of one type, or `--id-column none` and a --first-id"
 
 
 class Unmatched(InputError):
@@ -45,8 +43,7 @@ class Candidate(NamedTuple):
     by_position: bool = False
     #: False for an orphan of a release that let a dataset mix its kinds of id.
     checks_ids: bool = True
-    #: Says how a live batch has some of its rows, where only the rows show that and the records do not.
-    overlap: Callable[[Batch], str | None] = lambda _: None
+    has_rows_of: HasRowsOf = lambda _: False
     #: Says whether these types can hold the kept times of a live batch, or of this one.
     times_fit: Callable[[Batch, Mapping[str, str]], bool] = lambda *_: True
 
@@ -82,24 +79,14 @@ class Vacancy:
         ]
 
 
-def offer(etcd: Etcd, dataset: str, batch: Batch, folder: str, lease: int) -> None:
-    """Comes before an ingest's last `admit`, so that of two at once, at least one sees the other.
-
-    Batches without ids can share a file in more ways than a transaction has room for `content_keys`.
-    """
-    if batch.lacks_ids:
-        with contextlib.suppress(Rejected):  # The lease has ended, and so has the folder.
-            etcd.put(keys.offer(dataset, folder), batch.encode(), lease)
-
-
 def admit(etcd: Etcd, dataset: str, candidate: Candidate) -> Batch | Vacancy:
     """The batch that already holds these points, or else room for them. Raises the first of the `objections`."""
     batch = candidate.batch
     by_digest, *by_rows = catalog.content_keys(dataset, batch)
     record_key, own_keys = keys.dataset(dataset), (keys.batch(dataset, batch.name), by_digest)
-    also = [*map(Get, own_keys), Get(keys.offer(dataset), prefix=True), *generations.GETS]
+    also = [*map(Get, own_keys), *generations.GETS]
     live, outcome = bearing_on(etcd, dataset, candidate, also)
-    record, namesake, twin, offers, *history = outcome.reads
+    record, namesake, twin, *history = outcome.reads
     for other, error in objections(dataset, live, candidate):
         if error:
             raise error
@@ -111,8 +98,7 @@ def admit(etcd: Etcd, dataset: str, candidate: Candidate) -> Batch | Vacancy:
     revision = max([outcome.revision, *(entry.modified for entry in record)])
     conditions = [Created(record_key, record[0].created if record else 0), *map(Absent, own_keys)]
     conditions += [Unchanged(key, revision, prefix=False) for key in (record_key, *by_rows)]
-    rivals = [other for other in summary.decoded(offers) if other.digest != batch.digest]
-    is_exclusive = bool(_finer_times(batch, live)) or any(_overlaps(dataset, rivals, candidate))
+    is_exclusive = bool(_finer_times(batch, live))
     conditions += [Unchanged(keys.batch(dataset), revision)] if is_exclusive else []
     first = {"dim": batch.dim, "metric": batch.metric, "kept": batch.kept, "slots_dropped": 0}
     is_new_shape = Shape.of(batch) not in map(Shape.of, live)
@@ -130,21 +116,17 @@ def bearing_on(
     with its name or its contents.
     """
     batch = candidate.batch
-    if not batch.lacks_ids:
-        named = [Get(key) for key in catalog.content_keys(dataset, batch)]
-        known, outcome = summary.read(etcd, dataset, [*also, *named])
-        has_same_ids = all(each.key == batch.key and not each.lacks_ids for each in known.samples)
-        if known.is_indexed and has_same_ids and not _finer_times(batch, known.samples):
-            names = {
-                batch.name,
-                *(str(entry.value) for found in outcome.reads[-len(named) :] for entry in found),
-            }
-            gets = [Get(keys.dataset(dataset)), *(Get(keys.batch(dataset, name)) for name in names)]
-            record, *rivals = catalog.read(etcd, gets).reads
-            if record == outcome.reads[0]:  # Otherwise one of them may just have been dropped.
-                found = [*known.samples, *summary.decoded([entry for each in rivals for entry in each])]
-                live = sorted({each.name: each for each in found}.values(), key=lambda each: each.name)
-                return live, outcome._replace(reads=outcome.reads[: -len(named)])
+    named = [Get(key) for key in catalog.content_keys(dataset, batch)]
+    known, outcome = summary.read(etcd, dataset, [*also, *named])
+    has_same_ids = all(each.key == batch.key and not each.lacks_ids for each in known.samples)
+    if known.is_indexed and has_same_ids and not _finer_times(batch, known.samples):
+        names = {batch.name, *(str(entry.value) for found in outcome.reads[-len(named) :] for entry in found)}
+        gets = [Get(keys.dataset(dataset)), *(Get(keys.batch(dataset, name)) for name in names)]
+        record, *rivals = catalog.read(etcd, gets).reads
+        if record == outcome.reads[0]:  # Otherwise one of them may just have been dropped.
+            found = [*known.samples, *summary.decoded([entry for each in rivals for entry in each])]
+            live = sorted({each.name: each for each in found}.values(), key=lambda each: each.name)
+            return live, outcome._replace(reads=outcome.reads[: -len(named)])
     outcome = catalog.read_many(
         etcd, [Get(keys.dataset(dataset)), *also, Get(keys.batch(dataset), prefix=True)]
     )
@@ -170,18 +152,16 @@ def objections(
         and batch.keyed_digest
         and (other.key, other.keyed_digest) == (batch.key, batch.keyed_digest)
     ]
-    overlaps = _overlaps(dataset, live, candidate)
-    if (
-        not twins
-    ):  # An overlap says more than that the name is taken, but must not refuse a batch that is sent again.
-        yield from overlaps
+    renumbered = _renumbered(dataset, live, candidate)
+    # That says more than that the name is taken, but must not refuse a batch that is sent again.
+    yield from () if twins else renumbered
     for other in (other for other in live if other.name == batch.name):
         taken = f"batch {batch.name} of dataset {dataset} holds other points; choose another name, or drop it first"
         yield other, None if other in twins else ConflictError(taken)
     for other in twins:
         repeat = ConflictError(f"these very points are already batch {other.name} of dataset {dataset}")
         yield other, repeat if candidate.is_named else None
-    yield from overlaps
+    yield from renumbered
     if candidate.checks_ids:
         yield from _other_ids(dataset, live, batch)
     yield from unconfirmed_order(dataset, live, candidate)
@@ -260,39 +240,32 @@ def _far_times(
             )
 
 
-def _overlaps(
+def _renumbered(
     dataset: str, live: Sequence[Batch], candidate: Candidate
 ) -> Iterator[tuple[Batch, ConflictError]]:
-    """Finds rows that a batch has under other numbers, where no job would notice that they repeat."""
-    batch = candidate.batch
-    marks = set(batch.row_marks)
+    """Finds a batch that is the candidate under another identity, where no job would notice that its rows repeat."""
+    digest = candidate.batch.keyed_digest
     for other in live:
-        how: str | None
-        if batch.keyed_digest and other.keyed_digest == batch.keyed_digest:
-            how = "in another order"
-        else:
-            how = candidate.overlap(other) if marks.isdisjoint(other.row_marks) else IN_PART
-        if how:
-            remedy = "send only the new rows, or" if how == IN_PART else "to number them anew,"
+        if (digest and digest == other.keyed_digest) or candidate.has_rows_of(other):
+            how = "with another --id-column" if other.key else "without their ids"
             found = f"these vectors are already batch {other.name} of dataset {dataset}, {how}"
-            yield other, ConflictError(f"{found}; {remedy} drop it first")
+            yield other, ConflictError(f"{found}; to number them anew, drop it first")
 
 
 def _other_ids(dataset: str, live: Sequence[Batch], batch: Batch) -> Iterator[tuple[Batch, InputError]]:
     """Nothing can show that a row with one kind of id repeats a row with another.
 
-    Where an earlier release has let a dataset mix them, it goes on taking each kind that it has.
+    Where an earlier release has let a dataset mix them, it goes on taking each kind that it has. Batches that such a
+    release took without any identity, or whose kind it did not record, stand beside every kind.
     """
 
     def kind(each: Batch) -> str:
-        return f"the key {each.key!r}" if each.key else Shape.of(each).ids
+        is_unknown = each.lacks_ids or (each.key is None and each.id_type == ENGINE_ID_TYPE)
+        return f"the key {each.key!r}" if each.key else "" if is_unknown else "integer ids"
 
-    own = kind(batch)
-    if own and own in map(kind, live):
-        return
-    for other in live:
-        if other.key not in (None, batch.key) or (own and kind(other)):
-            found = f"dataset {dataset} has {kind(other) or 'no key'}, and this batch has {own or 'no key'}"
+    if (own := kind(batch)) and own not in map(kind, live):
+        for other in filter(kind, live):
+            found = f"dataset {dataset} has {kind(other)}, and this batch has {own}"
             yield other, InputError(f"{found}, so a row that both have would count twice; {_SAME_IDS}")
 
 

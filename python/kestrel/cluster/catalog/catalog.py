@@ -4,11 +4,9 @@ Functions that change something return a few operations for the caller's own tra
 submission or a commit stays one step however many files it covers. `keys` has the layout.
 """
 
-import base64
 import hashlib
 import math
 import secrets
-import struct
 from collections import defaultdict
 from collections.abc import Callable, Collection, Iterable
 from dataclasses import dataclass
@@ -25,6 +23,7 @@ from kestrel.cluster.catalog.manifest import (
     Snapshot,
     is_shard,
     oldest_first,
+    short_digest,
     with_current_copies,
 )
 from kestrel.cluster.errors import Garbled, Inconsistent, NoSuchJob
@@ -37,10 +36,6 @@ from kestrel.errors import JobFailedError, NotCommittedError, NotFoundError
 NEVER = 2**63 - 1
 #: Goes with each write that takes something away. Nodes watch its revision: see `witness` and `removals`.
 REMOVAL = Put(keys.LAST_REMOVAL, True)
-#: So many of a batch's `row_marks` get a key.
-_MARK_KEYS_MAX = 4
-#: So many of the lowest rows of its `sample` get one. Two batches that differ in a quarter of their rows share none once in 1,500 times.
-_SAMPLE_KEYS_MAX = 8
 #: Each takes two of a transaction's 128 operations.
 _FOLDERS_AT_ONCE = 60
 
@@ -86,9 +81,8 @@ def dataset_of(folder: str) -> str | None:
 
 def content_keys(dataset: str, batch: Batch) -> list[str]:
     """The keys by which ingests of the same rows shut each other out. The first is that of the batch's digest."""
-    sampled = sorted(row for (row,) in struct.iter_unpack("<Q", base64.b64decode(batch.sample)))
-    marks = [*batch.row_marks[:_MARK_KEYS_MAX], *(f"row-{row:x}" for row in sampled[:_SAMPLE_KEYS_MAX])]
-    return [keys.content(dataset, digest) for digest in (batch.digest, *marks)]
+    digests = batch.digest, short_digest(batch.keyed_digest)
+    return [keys.content(dataset, digest) for digest in digests if digest]
 
 
 def open_folder(folder: str, note: dict | None = None, lease: int = 0) -> list[Clause]:

@@ -18,10 +18,9 @@ its manifest without being discarded, is not dead but an *orphan*: see `orphans`
     copies/FOLDER/FILE          where one file is now, if repair has moved it
     datasets/DATASET            the ring slots that dropped batches had; its revision guards `admission`
     batches/DATASET/BATCH       an acknowledged batch
-    contents/DATASET/DIGEST     the name of the batch that holds these very points, or these rows under any numbers
+    contents/DATASET/DIGEST     the name of the batch that holds these very points, or these keys and vectors in any order
     summaries/DATASET           what an ingest needs to know of all the batches up to some revision; see `summary`
     recent/DATASET/FOLDER       a copy of the record of a batch that the summary may lack
-    offers/DATASET/FOLDER       a batch without ids that is about to be recorded, under its ingest's lease; see `admission`
     dropping/DATASET/NAMES      a drop of the batches whose names have this fingerprint has begun, and has not ended
     dropped/DATASET/FOLDER      a dropped batch, for as long as a pin needs it
     pins/DATASET/JOB            a snapshot: the batches that were live when this key was created, their fingerprint, and the job's k;
@@ -167,11 +166,6 @@ def summary(dataset: str) -> str:
 def recent(dataset: str, folder: str = "") -> str:
     """The key of a batch that the summary may lack; without `folder`, the prefix for the dataset."""
     return f"recent/{dataset}/{folder}"
-
-
-def offer(dataset: str, folder: str = "") -> str:
-    """The key of a batch that is about to be recorded; without `folder`, the prefix for the dataset."""
-    return f"offers/{dataset}/{folder}"
 
 
 def dropping(dataset: str, fingerprint: str = "") -> str:

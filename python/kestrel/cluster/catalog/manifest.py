@@ -104,7 +104,7 @@ class Batch(_Record):
     metric: str = "euclidean"
     #: The kept column that stands in for ids. Empty without one, and None in the records of earlier releases.
     key: str | None = None
-    #: Where rows are numbered, with a key or without, `digest` depends on their order. This one does not.
+    #: Of the keys and vectors, or if it `lacks_ids`, of the vectors. Unlike `digest`, it does not depend on their order.
     keyed_digest: str = ""
     #: The name of each coordinate. Empty if neither its input nor its dataset had any.
     features: tuple[str, ...] = ()
@@ -117,18 +117,10 @@ class Batch(_Record):
     #: it is in the label, and so survives a restore. Empty in the records of earlier releases, until an adoption
     #: gives them a longer one.
     ordinal: tuple[int, ...] = ()
-    #: True if it is known not to be a table whose rows Kestrel numbered.
-    has_own_ids: bool = False
-    #: True if it is known to be a matrix that was given no ids, so that it has 0, 1, 2 and so on.
+    #: The id of its first row, if the user had its rows numbered from there. Earlier releases did not record it.
+    first_id: int | None = None
+    #: True if an earlier release recorded that it is a matrix that was given no ids, and so has 0, 1, 2 and so on.
     has_default_ids: bool = False
-    #: If it `lacks_ids`: the `row_mark` of its first and last rows, and of each of its largest input files.
-    first_row: str = ""
-    last_row: str = ""
-    parts: tuple[str, ...] = ()
-    #: The same of its first `row_runs.FEW_ROWS` rows together.
-    first_rows: str = ""
-    #: If it `lacks_ids`, and nearly all its vectors differ: some of its rows. See `row_sample`.
-    sample: str = ""
 
     @property
     def generation(self) -> int:
@@ -142,13 +134,8 @@ class Batch(_Record):
 
     @property
     def lacks_ids(self) -> bool:
-        """Whether it is known to have come with neither ids nor a key, so that no job can find its repeats."""
+        """Whether an earlier release took it as a table with neither ids nor a key, so that no job can find its repeats."""
         return self.key == "" and bool(self.keyed_digest)
-
-    @property
-    def row_marks(self) -> tuple[str, ...]:
-        """Two batches that have one of these in common have rows in common."""
-        return (row_mark(self.keyed_digest), *self.parts) if self.keyed_digest else ()
 
     def encode(self) -> dict:
         """The record as etcd holds it."""
@@ -264,7 +251,7 @@ def oldest_first(recorded: Iterable[Batch]) -> list[Batch]:
     return batch_order.oldest_first(ingested, lambda batch: batch.name)
 
 
-def row_mark(digest: str) -> str:
+def short_digest(digest: str) -> str:
     """The short form of a digest of some rows."""
     return digest[:16]
 

@@ -15,7 +15,6 @@ from typing import NamedTuple
 from kestrel.cluster.catalog import catalog, keys
 from kestrel.cluster.catalog.manifest import Batch
 from kestrel.cluster.etcd import Clause, Count, Delete, Entry, Etcd, Get, Modified, Outcome, Put
-from kestrel.core.result_format import ENGINE_ID_TYPE
 
 #: A summary is stored once it would save reading so many records.
 RECENT_MAX = 32
@@ -31,18 +30,15 @@ class Shape(NamedTuple):
     kept: tuple[tuple[str, str], ...]
     features: tuple[str, ...]
     key: str | None
-    #: In words, where a batch without a key has its ids from. Empty if that is not known, or fits either.
-    ids: str
+    lacks_ids: bool
     id_type: str
     has_negative_ids: bool
 
     @classmethod
     def of(cls, batch: Batch) -> "Shape":
         """That of one batch."""
-        has_ids = batch.has_own_ids or batch.id_type != ENGINE_ID_TYPE
-        ids = "no ids" if batch.lacks_ids else "integer ids" if has_ids else ""
         columns = batch.dim, batch.metric, tuple(sorted(batch.kept.items())), batch.features
-        return cls(*columns, batch.key, ids, batch.id_type, batch.has_negative_ids)
+        return cls(*columns, batch.key, batch.lacks_ids, batch.id_type, batch.has_negative_ids)
 
 
 def one_of_each_shape(batches: Sequence[Batch]) -> list[Batch]:

@@ -38,6 +38,7 @@ _DETAILS = (
     "batches",
     "batch_folders",
     "batch_digests",
+    "first_ids",
     "features",
     "duplicate_groups",
     "repeats",

@@ -2,7 +2,7 @@
 
 from typing import Any
 
-from kestrel.cluster.catalog.manifest import Snapshot, row_mark
+from kestrel.cluster.catalog.manifest import Snapshot, short_digest
 
 
 def describe_input(snapshot: Snapshot, left_out: dict[str, Any]) -> dict[str, Any]:
@@ -16,7 +16,10 @@ def describe_input(snapshot: Snapshot, left_out: dict[str, Any]) -> dict[str, An
     }
     if left_out:
         # By these, a reader of the feeds can tell in which order they counted.
-        fields |= left_out | {"batch_digests": [row_mark(batch.digest) for batch in batches]}
+        fields |= left_out | {"batch_digests": [short_digest(batch.digest) for batch in batches]}
+    if first_ids := sorted(batch.first_id for batch in batches if batch.first_id is not None):
+        # By these, a reader of the feeds numbers their rows. It is given the feeds in this order.
+        fields["first_ids"] = [None] * (len(batches) - len(first_ids)) + first_ids
     if features := next((batch.features for batch in batches if batch.features), None):
         fields["features"] = list(features)
     # The records of earlier releases do not say whether a batch has a key.

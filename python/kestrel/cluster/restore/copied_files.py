@@ -9,7 +9,6 @@ import pyarrow.compute as pc
 import pyarrow.parquet as pq
 
 from kestrel.cluster.catalog.manifest import Batch
-from kestrel.cluster.restore import matrix_mark
 from kestrel.io.columns import fold
 from kestrel.io.kept import KEY_NAME, joinable
 from kestrel.io.kept_files import first_row_number
@@ -31,7 +30,7 @@ def as_ingested(folder: Path, batch: Batch) -> None:
     for path in sorted(set(folder.glob("*.parquet")) - set(kept_files)):
         rows = pq.ParquetFile(path).read().sort_by("id")
         if is_numbered is None:
-            is_numbered = rows["id"][0].as_py() == first_row_number(batch.digest)
+            is_numbered = batch.has_default_ids or rows["id"][0].as_py() == first_row_number(batch.digest)
         if kept_files:
             kept = pa.concat_tables(_next_rows(pieces, waiting, len(rows))).sort_by("id")
             assert kept["id"].equals(rows["id"]), f"the kept columns of {batch.folder} are in another order"
@@ -43,9 +42,8 @@ def as_ingested(folder: Path, batch: Batch) -> None:
         if is_numbered:
             rows = rows.drop_columns("id")
             rows = rows.rename_columns({KEY_NAME: "id"}) if batch.key == KEY_NAME else rows
-        marks = {matrix_mark.KEY: batch.has_default_ids, _UNIT_VECTORS: batch.metric == "cosine"}
-        if any(marks.values()):
-            rows = rows.replace_schema_metadata({key: "true" for key, holds in marks.items() if holds})
+        if batch.metric == "cosine":
+            rows = rows.replace_schema_metadata({_UNIT_VECTORS: "true"})
         pq.write_table(rows if is_numbered else _with_ids_in(rows, batch.id_type), path)
     for path in kept_files:
         path.unlink()
@@ -58,6 +56,7 @@ def ingest_options(batch: Batch) -> str:
         "id-column": "none" if keeps_an_id else batch.key if batch.key != KEY_NAME else "",
         "vector-column": ",".join(_named_features(batch)),
         "keep": ",".join(name for name in batch.kept_order or batch.kept if name != batch.key),
+        "first-id": str(first_row_number(batch.digest)) if batch.lacks_ids else "",
         "metric": batch.metric if batch.metric != "euclidean" else "",
     }
     return shlex.join(f"--{name}={value}" for name, value in options.items() if value)

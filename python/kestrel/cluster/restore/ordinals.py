@@ -1,4 +1,7 @@
-"""Gives the batches of earlier releases their places at an adoption. They were ingested without a `Batch.ordinal`."""
+"""Gives the batches of earlier releases their places at an adoption. They were ingested without a `Batch.ordinal`.
+
+Only the catalog's revisions and the operator's word decide. See journal/designs/order-of-orphans.md.
+"""
 
 from dataclasses import replace
 
@@ -6,7 +9,6 @@ from kestrel.cluster.catalog import catalog, generations, keys, summary
 from kestrel.cluster.catalog.generations import Generation
 from kestrel.cluster.catalog.manifest import Batch
 from kestrel.cluster.etcd import Entry, Etcd, Get, Modified, Put
-from kestrel.core.batch_order import date_of
 
 
 class Places:
@@ -19,7 +21,7 @@ class Places:
         records, found = catalog.read_many(etcd, [Get(keys.batch(dataset), prefix=True), strays]).reads
         #: The revision at which a node first reported each folder as an orphan.
         self._reported = {entry.key.removeprefix(keys.STRAYS): entry.created for entry in found}
-        self._live: list[Batch] = []
+        self.live: list[Batch] = []
         #: The batches that an earlier release has recorded after a restore, with the ordinals that they lack.
         self.unsaved: list[tuple[Entry, Batch]] = []
         for entry in sorted(records, key=lambda entry: entry.created):
@@ -31,52 +33,52 @@ class Places:
                 then, was_adopted = (generation, batch.added - 1), batch.folder in self._reported
                 batch = replace(batch, ordinal=self.for_orphan(batch, then) if was_adopted else (*then, 0, 0))
                 self.unsaved.append((entry, batch))
-            self._live.append(batch)
+            self.live.append(batch)
 
-    def for_orphan(self, orphan: Batch, now: tuple[int, int]) -> tuple[int, ...]:
-        """The ordinal of an orphan that has none. `now` is an ingest's."""
-        return (*max([(0, 0), *(other.ordinal[:2] for other in self._before(orphan))]), *now)
+    def for_orphan(
+        self, orphan: Batch, now: tuple[int, int], ahead_of: tuple[int, ...] = ()
+    ) -> tuple[int, ...]:
+        """The ordinal of an orphan that has none. `now` is an ingest's.
 
-    def in_doubt(self, orphan: Batch) -> Batch | None:
-        """A batch that the orphan would follow, though nothing proves that order, and their clients' clocks deny it.
-
-        A backup's batch is older than every orphan only if it came before the first restore. Any later one may have
-        been ingested, or adopted, while the orphan's holders were down.
+        It follows every batch that it is not known to precede. The operator may have put it `ahead_of` an ordinal.
         """
-        first = self._history[0]
-        proved_until = self._restores[0].revision if self._restores and not first.revision else 0
+        before = (other.ordinal[:2] for other in self._not_after(orphan))
+        return (*max([(0, 0), *(each for each in before if not ahead_of or each < ahead_of)]), *now)
+
+    def unproved(self, orphan: Batch) -> list[Batch]:
+        """The batches that the orphan would follow, though nothing proves that order."""
         if not orphan.ordinal:
-            unproved = [other for other in self._before(orphan) if other.added > proved_until]
-        elif orphan.generation < first.number:  # It is of a catalog of which this one knows nothing.
-            unproved = [other for other in self._live if not other.ordinal]
-        else:  # Those were placed by their clocks, perhaps while this one's holders were written off.
-            adopted = (
-                other
-                for other in self._live
-                if other.folder in self._reported and other.is_of_earlier_release
-            )
-            unproved = [other for other in adopted if other.ordinal < orphan.ordinal < other.ordinal[2:]]
-        later = (other for other in unproved if other.ingested_at > orphan.ingested_at)
-        day = date_of(orphan.name)
-        return next((other for other in later if not day or date_of(other.name) in (None, day)), None)
+            return [other for other in self._not_after(orphan) if not self.came_beside(orphan, other)]
+        if orphan.generation < self._history[0].number:  # It is of a catalog of which this one knows nothing.
+            return [other for other in self.live if not other.ordinal]
+        # Those may have been placed while this one's holders were written off.
+        adopted = (
+            other for other in self.live if other.folder in self._reported and other.is_of_earlier_release
+        )
+        return [other for other in adopted if other.ordinal < orphan.ordinal < other.ordinal[2:]]
 
-    def _before(self, orphan: Batch) -> list[Batch]:
-        """It follows the batches of the backup that forgot it, and precedes those ingested since that was restored.
+    def came_beside(self, orphan: Batch, other: Batch) -> bool:
+        """Whether a live batch had been recorded by the time of the orphan's ingest, in the same catalog.
 
-        It follows the orphans of earlier releases that were adopted before it. Only the clocks place it among the others.
+        Of an orphan whose generation is not known, that holds only for the batches from before the first restore. Any
+        later one may have been ingested, or adopted, while the orphan's holders were down.
         """
+        numbers, first = [each.number for each in self._history], self._history[0]
+        if orphan.ordinal and orphan.generation in numbers[:-1]:
+            return other.added < self._history[numbers.index(orphan.generation) + 1].revision
+        return bool(self._restores) and not first.revision and other.added < self._restores[0].revision
+
+    def _not_after(self, orphan: Batch) -> list[Batch]:
+        """All but those that were ingested since the restore that made it an orphan, or into a catalog founded anew."""
         reported = self._reported.get(orphan.folder, catalog.NEVER)
+        founding = self._history[0] if orphan.folder in self._reported else Generation(0, 0)
         earlier = [each for each in self._restores if each.revision < reported]
-        restore = max(earlier, default=min(self._restores, default=Generation(0, 0)))
-
-        def is_before(other: Batch) -> bool:
-            if other.added < restore.revision:
-                return True
-            if other.generation >= restore.number > 0:
-                return False
-            return other.is_of_earlier_release or other.ingested_at <= orphan.ingested_at
-
-        return list(filter(is_before, self._live))
+        start = max(earlier, default=min(self._restores, default=founding))
+        return [
+            other
+            for other in self.live
+            if other.added < start.revision or not other.generation >= start.number > 0
+        ]
 
 
 def place_later_ingests(etcd: Etcd, dataset: str) -> None:

@@ -76,20 +76,27 @@ def describe(etcd: Etcd, folder: str) -> Orphan:
 
 
 def adopt(
-    config: Config, etcd: Etcd, orphan: Orphan, *, as_dropped: bool = False, is_named: bool = True
+    config: Config,
+    etcd: Etcd,
+    orphan: Orphan,
+    *,
+    as_dropped: bool = False,
+    is_named: bool = True,
+    ahead_of: tuple[int, ...] = (),
 ) -> str:
     """Makes it the batch or the committed job that it was, and returns what to tell the operator.
 
     It takes the place of a record whose files are gone, and never of one that can be read. With `as_dropped`,
     a batch joins no dataset, and serves only the results whose kept columns lie in it.
     A batch that has been dropped, or a copy of one, joins its dataset only if it `is_named` by the operator.
+    For `ahead_of`, see `Places.for_orphan`.
     Repair then sees to its second copies.
     """
     folder = orphan.folder
     if not (label := etcd.get(keys.label(folder))):
         remedy = f"if it is a batch, `kestrel orphans copy {folder} OUT` gives its points, to ingest again"
         raise NotFoundError(f"{folder} has no label, and may never have been finished: {remedy}")
-    if not is_named and _was_dropped(etcd, folder, label.value):
+    if not is_named and was_dropped(etcd, folder, label.value):
         if not _readers(etcd, folder):
             return (
                 f"Left {folder}: it is a copy of {orphan.owner}, which has since been dropped. "
@@ -113,11 +120,17 @@ def adopt(
     if catalog.is_recorded(etcd, folder, records := sorted(label.value["records"])):
         _record(etcd, folder, manifest, [], catalog.seal_folder(folder, manifest, records))
         return f"Adopted {manifest.owner}, of which the catalog had lost only the list of files."
-    return _adopt_batch(config, etcd, *batch_in(label.value), manifest, as_dropped)
+    return _adopt_batch(config, etcd, *batch_in(label.value), manifest, as_dropped, ahead_of)
 
 
 def _adopt_batch(
-    config: Config, etcd: Etcd, dataset: str, batch: Batch, manifest: Manifest, as_dropped: bool
+    config: Config,
+    etcd: Etcd,
+    dataset: str,
+    batch: Batch,
+    manifest: Manifest,
+    as_dropped: bool,
+    ahead_of: tuple[int, ...],
 ) -> str:
     folder = batch.folder
     twin = None if as_dropped else _whole_twin(config, etcd, dataset, batch, manifest)
@@ -170,7 +183,7 @@ def _adopt_batch(
     ordinals.place_later_ingests(etcd, dataset)
     if isinstance(room := admission.admit(etcd, dataset, candidate), Batch):
         raise _overtaken(manifest)
-    ordinal = batch.ordinal or ordinals.Places(etcd, dataset).for_orphan(batch, room.ordinal)
+    ordinal = batch.ordinal or ordinals.Places(etcd, dataset).for_orphan(batch, room.ordinal, ahead_of)
     writes = room.filling(replace(batch, ordinal=ordinal), manifest)
     _record(etcd, folder, manifest, room.conditions, [*writes, Put(keys.adopted(dataset), folder)])
     names = ", ".join(conflict.name for conflict in conflicts)
@@ -178,44 +191,21 @@ def _adopt_batch(
 
 
 def _candidate(config: Config, etcd: Etcd, batch: Batch, manifest: Manifest) -> admission.Candidate:
-    client = config.store_client()
-    removed = {entry.key for entry in etcd.list(keys.removed(batch.folder.rpartition("-")[0]))}
-    own_keys = {*catalog.content_keys("", batch)}
-
-    def overlap(other: Batch) -> str | None:
-        if not (batch.lacks_ids and other.lacks_ids):
-            return None
-        is_in_backup = other.generation < batch.generation and not etcd.get(
-            keys.stray(other.folder), fast=True
-        )
-        if other.generation == batch.generation or is_in_backup:
-            # The later ingest was compared with the earlier, unless that had been dropped to make way for it.
-            part, whole = sorted([other, batch], key=lambda each: each.ordinal)
-            if keys.removed(part.folder) not in removed and own_keys.isdisjoint(
-                catalog.content_keys("", other)
-            ):
-                return None
-        else:
-            part, whole = sorted([batch, other], key=lambda each: each.points)
-        from kestrel.cluster.restore.grown import StoredBatch  # It loads Arrow.
-
-        files = manifest.files if whole is batch else catalog.locate(etcd, whole.folder)
-        if not all(file.nodes for file in files):  # No job can read it, so nothing counts twice.
-            return None
-        return admission.IN_PART if StoredBatch(client, etcd, whole, files).holds(part) else None
+    def fetch(folder: str, file: DurableFile) -> bytes:
+        if not (holders := membership.present(file.nodes, membership.stores(etcd, file.nodes))):
+            raise UnavailableError(f"no holder of a part of {folder} is up: {_START_OR_RETIRE}")
+        try:
+            return client.get([holder.peer for holder in holders], file.path(folder), file.checksum)
+        except StoreError as error:
+            raise explain(f"cannot compare {folder} with the other batches", [error]) from None
 
     def kept_files(other: Batch) -> Iterator[bytes]:
-        from kestrel.cluster.restore.grown import StoredBatch  # It loads Arrow.
-
         files = manifest.files if other is batch else _kept_files_on_disks(config, etcd, other)
-        return StoredBatch(client, etcd, other, files).kept_files()
+        return (fetch(other.folder, file) for file in files if not is_shard(file))
 
+    client, times = config.store_client(), StoredTimes(kept_files)
     return admission.Candidate(
-        batch,
-        by_position=True,
-        checks_ids=not batch.is_of_earlier_release,
-        overlap=overlap,
-        times_fit=StoredTimes(kept_files).fit,
+        batch, by_position=True, checks_ids=not batch.is_of_earlier_release, times_fit=times.fit
     )
 
 
@@ -411,7 +401,7 @@ def _twin(etcd: Etcd, dataset: str, batch: Batch, manifest: Manifest) -> Batch |
     return namesake if twins.is_copy(etcd, namesake, batch, manifest) else None
 
 
-def _was_dropped(etcd: Etcd, folder: str, label: dict) -> bool:
+def was_dropped(etcd: Etcd, folder: str, label: dict) -> bool:
     """Whether this batch or its twin has been dropped, and its points have not been ingested once more."""
     if not (dataset := catalog.dataset_of(folder)):
         return False

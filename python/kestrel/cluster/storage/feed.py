@@ -2,7 +2,7 @@
 
 import contextlib
 import os
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from typing import NamedTuple
 
 from kestrel.cluster.catalog import datasets, keys, summary
@@ -14,8 +14,8 @@ from kestrel.cluster.restore.removals import was_removed
 from kestrel.cluster.storage.ingest import Acknowledgement, vouch
 from kestrel.errors import ConflictError, InputError, NotFoundError
 from kestrel.io import columns, feeds
-from kestrel.io.lake import conversion
-from kestrel.io.source import Reading
+from kestrel.io.lake import conversion, copies
+from kestrel.io.source import Reading, Source, open_files
 
 Paths = Sequence[str | os.PathLike[str]]
 
@@ -29,14 +29,23 @@ class Feed(NamedTuple):
     reading: Reading
     keep: Sequence[str]
     rejects: feeds.Rejects | None
-    first_id: int = 0
+    first_id: int | None = None
+
+    @contextlib.contextmanager
+    def opened(self, paths: Paths, keep: Sequence[str]) -> Iterator[Source]:
+        """Opens what `ingest_feed` passes to `add`."""
+        reading = self.reading
+        with copies.of_inputs(paths, reading[:2], keep) as local_paths:
+            if len(local_paths) > len(paths) and reading.trusted_order == "list":  # A glob has been listed.
+                reading = reading._replace(trusted_order="none")
+            yield open_files(local_paths, reading, keep, self.first_id or 0)
 
     def stamp(self) -> str:
         """See `feeds.stamp`."""
         # A command and a Python list trust different orders by default, but read the same rows.
         options = self.reading._asdict() | {"trusted_order": self.reading.trusted_order == "any"}
         rejects_max = self.rejects and str(self.rejects.count_max)
-        return feeds.stamp(self.paths, [options, list(self.keep), self.first_id, rejects_max])
+        return feeds.stamp(self.paths, [options, list(self.keep), self.first_id or 0, rejects_max])
 
 
 def ingest_feed(
@@ -46,6 +55,8 @@ def ingest_feed(
 
     Returns None if the feed has no rows at all, and there is no batch of its name.
     """
+    if not 0 <= (feed.first_id or 0) < 2**64:
+        raise InputError(f"--first-id is {feed.first_id}; ids must be from 0 to 2^64 - 1")
     # It is taken before the files are listed for reading, so one that arrives meanwhile counts as a change.
     stamp = feed.stamp()
     # This comes first too, since a feed that is cleared while it is read was not empty.
@@ -96,6 +107,7 @@ def unchanged_batch(config: Config, etcd: Etcd, feed: Feed) -> Acknowledgement |
     batch = _namesake(etcd, feed.dataset, feed.name)
     if (
         not batch
+        or batch.lacks_ids
         or not batch.feed_stamp
         or batch.feed_stamp != feed.stamp()
         or was_removed(etcd, batch.folder)

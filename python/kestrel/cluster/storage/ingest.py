@@ -15,10 +15,10 @@ from kestrel.cluster.catalog.stored_times import StoredTimes
 from kestrel.cluster.config import Config
 from kestrel.cluster.errors import Unknown
 from kestrel.cluster.etcd import Etcd, Session
-from kestrel.cluster.restore import labels, matrix_mark
+from kestrel.cluster.restore import labels
 from kestrel.cluster.restore.removals import was_removed
+from kestrel.cluster.storage import identity
 from kestrel.cluster.storage.confirmation import Original, confirm_copies
-from kestrel.cluster.storage.overlap import Rows
 from kestrel.cluster.storage.reading import SealedFolder
 from kestrel.cluster.storage.upload import FolderLost, Upload, takers
 from kestrel.errors import ConflictError, InputError, NotFoundError, UnavailableError
@@ -68,16 +68,19 @@ def ingest(
     progress: Callable[[int], None] = lambda _: None,
     feed_stamp: str = "",
     by_position: bool = False,
+    first_id: int | None = None,
 ) -> Acknowledgement:
     """Returns once every point is fsynced on two hosts and the batch is recorded. Safe to repeat.
 
     `progress` hears how many rows are stored so far. Raises `InputError`, and adds nothing, if the input's files
-    change before all are stored. For `by_position`, see `Candidate`.
+    change before all are stored. For `by_position`, see `Candidate`. `first_id` is the
+    user's, if there is one. Files must have been opened with it.
     """
     datasets.check_name("dataset", dataset)
     if name is not None:
         datasets.check_name("batch", name)
     refuse_unused_option(source)
+    first_id = identity.first_id_of(source, first_id)
     takers(etcd)
     offer = None
     with contextlib.ExitStack() as stack:
@@ -85,7 +88,7 @@ def ingest(
             if not offer:
                 live, orphans = _neighbours(etcd, dataset, source)
                 matched = _in_known_types(
-                    dataset, live + orphans, _matched(etcd, dataset, live + orphans, source)
+                    dataset, live + orphans, _matched(etcd, dataset, live + orphans, source, first_id)
                 )
                 for _, error in admission.misfits(dataset, live, _outline(matched)):
                     raise error
@@ -94,7 +97,9 @@ def ingest(
                 try:
                     # Announced before the slow validation, so that slices sent together learn of each other.
                     upload.announce()
-                    offer = offer or _validated(dataset, matched, stack, name, feed_stamp, by_position)
+                    offer = offer or _validated(
+                        dataset, matched, stack, name, feed_stamp, by_position, first_id
+                    )
                     for _, error in admission.unconfirmed_order(
                         dataset, [] if live else orphans, offer.candidate
                     ):
@@ -132,7 +137,7 @@ def _neighbours(etcd: Etcd, dataset: str, source: Source) -> tuple[list[Batch], 
     return samples, list(filter(could_join, summary.one_of_each_shape(orphans)))
 
 
-def _matched(etcd: Etcd, dataset: str, batches: list[Batch], source: Source) -> Source:
+def _matched(etcd: Etcd, dataset: str, batches: list[Batch], source: Source, first_id: int | None) -> Source:
     """The input with its features in the order of the dataset's."""
     matched = source.matched_to(admission.features_of(batches), f"dataset {dataset}", "this batch")
     # A batch without names was stored as it came. In another order its repeat would pass for new points.
@@ -141,7 +146,7 @@ def _matched(etcd: Etcd, dataset: str, batches: list[Batch], source: Source) -> 
     batches = datasets.batches_so_far(etcd, dataset) + batches
     if unnamed := [batch for batch in batches if not batch.features and batch.points == source.points.rows]:
         with contextlib.ExitStack() as stack:
-            digest = _validated(dataset, source, stack).candidate.batch.digest
+            digest = _validated(dataset, source, stack, first_id=first_id).candidate.batch.digest
         for batch in (batch for batch in unnamed if batch.digest == digest):
             raise ConflictError(
                 f"these points are already batch {batch.name} of dataset {dataset}, which holds their features in "
@@ -190,7 +195,6 @@ def _outline(source: Source) -> Batch:
         key=key,
         features=source.features,
         has_negative_ids=points.has_negative_ids,
-        has_own_ids=not (source.is_numbered or points.is_numbered or key),
     )
 
 
@@ -201,29 +205,28 @@ def _validated(
     name: str | None = None,
     feed_stamp: str = "",
     by_position: bool = False,
+    first_id: int | None = None,
 ) -> _Offer:
-    if source.first_id + source.points.rows > 2**64:
-        raise InputError(f"--first-id is {source.first_id}, so the last row's id would pass 2^64 - 1")
+    if not 0 <= (first := first_id or source.first_id) <= 2**64 - source.points.rows:
+        raise InputError(f"--first-id is {first}, but every row's id must be from 0 to 2^64 - 1")
     digest = kept_files.with_keys(points_digest := source.points.validate(), source.kept)
-    id_offset = kept_files.first_row_number(digest) if source.is_numbered else 0
+    if identity.is_numbered_by_digest(source):
+        id_offset = kept_files.first_row_number(digest)
+    elif id_offset := first - source.first_id:  # Points in memory are opened with numbers from 0.
+        digest = kept_files.numbered_digest(source.points, first)
     kept = stack.enter_context(kept_files.spooled(source.kept, id_offset))
-    rows, files = Rows(source, kept), [] if source.matrix else source.points.files()
+    identity.refuse_null_keys(kept)
     batch = replace(
         _outline(source),
         name=name or datasets.default_name(digest),
         digest=digest,
-        keyed_digest=rows.keyed_digest,
-        first_row=rows.first_row,
-        last_row=rows.last_row,
-        parts=rows.parts,
-        sample=rows.sample,
-        first_rows=rows.first_rows,
-        has_default_ids=source.has_default_ids or any(matrix_mark.is_marked(path) for path, _ in files[:1]),
+        keyed_digest=kept_files.keyed_digest(source.points, kept),
+        first_id=first_id,
         feed_stamp=feed_stamp,
     )
     source.points.check_unchanged()
     _native.failpoint("ingest.before_upload")
-    candidate = Candidate(batch, is_named=bool(name), by_position=by_position, overlap=rows.overlap)
+    candidate = Candidate(batch, bool(name), by_position, has_rows_of=identity.finder(source, kept))
     return _Offer(dataset, candidate, source, kept, id_offset, points_digest)
 
 
@@ -240,7 +243,6 @@ def _add(
             raise unanswered or FolderLost
         try:
             files = _stored(offer, upload, progress)
-            admission.offer(etcd, offer.dataset, offer.candidate.batch, upload.folder, session.id)
             # Other ingests have landed meanwhile, and this one takes its place after them.
             if isinstance(room := admission.admit(etcd, offer.dataset, offer.candidate), Batch):
                 break
@@ -340,7 +342,8 @@ def _other_numbers(offer: _Offer, twin: Batch, folder: SealedFolder) -> str | No
 
     shard = next(filter(is_shard, folder.files))
     first_id = int(np.frombuffer(folder.read_ids(shard, np.arange(shard.rows)), np.uint64).min())
+    is_by_digest = identity.is_numbered_by_digest(offer.source)
     if first_id == kept_files.first_row_number(twin.digest):
-        return None if offer.source.is_numbered else "without their ids"
+        return None if is_by_digest else "without their ids"
     is_same = twin.digest == offer.candidate.batch.digest or first_id == offer.source.first_id
-    return None if is_same and not offer.source.is_numbered else "with other ids"
+    return None if is_same and not is_by_digest else "with other ids"

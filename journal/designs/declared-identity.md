@@ -1,0 +1,50 @@
+# A row's identity is declared
+
+## The problem
+
+A cluster took tables with neither ids nor a key, and numbered each batch from a place that its digest chose. No job could then see that two batches had the same rows.
+So ingest and adoption tried to recognise old rows by their vectors. One corrected row in a feed of 5,000 was enough to defeat that: the same command exited with 0, and the job had 4,999 points twice.
+
+## What was tried
+
+| Guess | What defeated it |
+|---|---|
+| The batch's digest | [The same rows in another order](../bugs/reordered-rows-without-ids.md) |
+| A digest of the vectors in any order | [A folder that gained a file](../bugs/rows-without-ids-sent-twice.md) |
+| A mark for each of the 256 largest files, and for the first and last rows | [A batch amid new rows](../bugs/batch-amid-new-rows.md), and [two feeds at once that shared a small file](../bugs/shared-small-file-at-once.md) |
+| Running sums of the rows' hashes, with their kept values | [A kept column that grew wider](../bugs/wider-kept-type-hid-a-repeat.md), and [one corrected row](../bugs/mended-feed-counted-twice.md) |
+| A sample of 32 rows, of which 28 must recur | A feed with a fifth of its rows changed. It also missed one with 5% changed once in 50 times. |
+
+No threshold can be right. A feed of which half recurs is a correction at one bank, and a night of standing orders at another. Only the sender knows.
+
+## The options
+
+| Option | For | Against |
+|---|---|---|
+| Another guess | No command changes | It fails in silence, in both directions. |
+| Number every input from 0, as matrices were | A feed that is sent again repeats its ids | So does every other feed, and `--on-repeat first` would discard distinct points. |
+| Take one batch without ids into an empty dataset | A first trial needs no option | The command that worked on the first night fails on the second, and the rule has an exception. |
+| Refuse input without ids, a key or a first id | One rule, checked before a row is stored | It breaks commands that worked. |
+
+The last was built, in `cluster/storage/identity.py`. `--first-id 0` is now a declaration, where it was the default, and Python has `first_id`.
+A row whose key is null is refused too, since `--on-repeat first` would keep it once for each delivery.
+Five modules went, with the offers by which concurrent ingests compared their rows, and five fields of a batch's record. Stored records keep those fields, unread.
+
+## What stays, for stored batches
+
+Each of these compares digests or reads revisions.
+
+- A dataset with batches that lack ids takes new ones of either kind. Its first declared batch settles which.
+- An input whose vectors are exactly those of such a batch is refused. The likeliest way to double a feed is to follow the refusal's advice with one that was already stored.
+- `adopt --all` leaves an orphan if it or another batch lacks ids, unless the two stood in one catalog together. The operator may name it.
+- Matrices that were numbered from 0 unasked still fail `--on-repeat first` if they would lose distinct points (`jobs/row_numbers.py`).
+  The copy of such an orphan has no ids, so it cannot pass for a batch that declared them. That replaced a mark in the copy's footer.
+
+A part of a stored batch that is sent again with ids counts twice. The upgrade guide says to drop the batch first.
+
+## Readers
+
+`verify` and `score --points` numbered a table without ids as ingest once did, so they could not read the input of a batch with a first id.
+The report now has `first_ids`, ascending. That order, and not the batches', keeps right what worked before: matrices with consecutive ranges, given in the order of their ids.
+
+**Tests.** `tests/cluster/storage/test_identity.py`, and the cluster that 99d274fb stored, in `tests/cluster/catalog/test_stored_clusters.py`.
