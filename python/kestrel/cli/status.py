@@ -17,7 +17,8 @@ FINISHED_JOBS_MAX = 5
 WATCH_SECONDS = 2
 NAMES_MAX = 3
 ALARM_REMEDIES = {
-    "NOSPACE": "its database is full. `kestrel etcd ctl defrag`, then `kestrel etcd ctl alarm disarm`",
+    "NOSPACE": "its database is full. `kestrel etcd ctl defrag`, then `kestrel etcd ctl alarm disarm`. "
+    "On your own etcd, use `etcdctl`, and `compact` it first",
     "CORRUPT": "its members differ. If one is down, start it and `kestrel etcd ctl alarm disarm`; if not, `kestrel restore` a backup",
 }
 
@@ -95,6 +96,9 @@ def _lines(state: dict):
             yield "        no node joins before it has a second member: kestrel etcd add HOST"
     for alarm in state["etcd_alarms"]:
         yield f"ALARM   etcd refuses every write ({alarm}): {ALARM_REMEDIES.get(alarm, 'see its log')}"
+    if state["etcd_refuses_compaction"]:
+        yield "FILLING etcd is over half full, and refuses to let Kestrel compact it: give Kestrel's user the role root,"
+        yield "        or start etcd with --auto-compaction-retention"
     yield f"ray     {'head on ' + state['ray']['head'] if state['ray']['head'] else 'electing a head'}"
     if draining := [node["name"] for node in nodes if node["draining"]]:
         yield f"drain   {', '.join(draining)}"

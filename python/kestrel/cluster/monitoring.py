@@ -139,6 +139,9 @@ def cluster_metrics(config: Config, etcd: Etcd) -> str:
             host=member["host"],
         )
     page.add("etcd_alarms", "Alarms under which etcd refuses writes.", len(state["etcd_alarms"]))
+    page.add(
+        "etcd_refuses_compaction", "Whether it is filling with history.", state["etcd_refuses_compaction"]
+    )
     page.add("nodes", "Nodes in the cluster.", len(state["nodes"]))
     page.add("nodes_up", "Nodes that are up.", sum(node["state"] == "up" for node in state["nodes"]))
     failing = sum(node["state"] == "failing" for node in state["nodes"])

@@ -1,15 +1,18 @@
 """Clusters that go from one version of etcd to another. `make test` builds those versions."""
 
+import os
 import sys
 from pathlib import Path
 
 import pytest
 from kestrel.cluster.etcd import connect
+from kestrel.cluster.etcd.compaction import Compactor
 from kestrel.cluster.etcd.disk import EtcdDisk
 from kestrel.cluster.etcd.members import members
 from kestrel.cluster.etcd.version import Version
 
 from tests.cluster.etcd.test_etcd_members import crash, held_by_each_member, kept_aside, start_hosts, voters
+from tests.cluster.etcd.test_users_etcd import SecureEtcd
 from tests.cluster.restore.test_replaced_catalog import until
 
 #: The first forgets that a learner was promoted, and the second corrects that.
@@ -64,3 +67,43 @@ def test_a_cluster_founded_on_3_5_16_keeps_its_members_up_to_3_7(start_cluster, 
 def test_a_cluster_is_founded_on_3_7(start_cluster, tmp_path):
     install(link := tmp_path / "etcd", NEW)
     assert len(voters(start_cluster(3, etcd_binary=str(link)).status())) == 3
+
+
+def test_status_warns_while_the_users_etcd_fills_and_refuses_compaction(init, tmp_path, monkeypatch, request):
+    (folder := tmp_path / "bin").mkdir()
+    install(folder / "etcd", MIDDLE)
+    monkeypatch.setenv("PATH", f"{folder}:{os.environ['PATH']}")
+    monkeypatch.setenv("ETCD_QUOTA_BACKEND_BYTES", str(quota := 8 << 20))
+    own = SecureEtcd(tmp_path, init)
+    for number in range(3):
+        request.addfinalizer(lambda number=number: own.stop(number))
+        own.start(number, "sound")
+    own.sign("root", "extendedKeyUsage=clientAuth")
+    own.give_to_kestrel("sound")
+    etcd = connect(own.cluster.config, patience=120)
+    etcd.put("test", 0)
+    for line in (
+        "user add root --no-password",
+        "user grant-role root root",
+        "user add sound --no-password",
+        "role add app",
+        "role grant-permission app --prefix readwrite /kestrel/",
+        "user grant-role sound app",
+        "auth enable",
+    ):
+        own.ctl(line)
+    etcd.blames_credential = False  # As in a host.
+    compactor = Compactor(own.cluster.config, etcd)
+
+    def warns() -> bool:
+        etcd.put("test", 0)  # Sizes show only after further writes.
+        compactor.step()
+        return "refuses to let Kestrel compact" in own.cluster.kestrel("status").stdout
+
+    assert not warns()
+    for _ in range(55):
+        etcd.put("test", "x" * (quota // 100))
+    until(warns)
+    own.ctl("user grant-role sound root")
+    until(lambda: not warns())
+    until(lambda: etcd.put("test", 0) and etcd.call(etcd.client.usage, idempotent=True)[1] < quota / 8)

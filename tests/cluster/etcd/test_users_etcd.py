@@ -45,6 +45,20 @@ class SecureEtcd:
         self.members[number] = subprocess.Popen(line.split(), cwd=self._folder, stderr=subprocess.DEVNULL)
         Rig.until(lambda: is_listening("127.0.0.1", self._ports[number]))
 
+    def ctl(self, line: str) -> None:
+        """Runs `etcdctl` with the certificate that was signed for root."""
+        options = (
+            f"--endpoints=https://127.0.0.1:{self._ports[0]} --cacert=ca.pem --cert=root.pem --key=root.key"
+        )
+        command = [
+            "etcdctl",
+            "--command-timeout=120s",
+            "--dial-timeout=120s",
+            *options.split(),
+            *line.split(),
+        ]
+        subprocess.run(command, cwd=self._folder, capture_output=True, check=True)
+
     def stop(self, number: int) -> None:
         self.members[number].kill()
         self.members[number].wait()

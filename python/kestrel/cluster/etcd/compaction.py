@@ -5,6 +5,7 @@ half the room is gone, which never happens to an etcd that is compacted in time 
 """
 
 import contextlib
+import copy
 import http.client
 import logging
 import re
@@ -15,9 +16,12 @@ from urllib.request import HTTPSHandler, ProxyHandler, build_opener
 from kestrel.cluster.config import Config
 from kestrel.cluster.errors import Rejected
 from kestrel.cluster.etcd.client import Etcd
+from kestrel.errors import AccessDeniedError
 
 log = logging.getLogger(__name__)
 
+#: This key stands while history is due to be dropped, and etcd does not let Kestrel's user do that.
+REFUSED = "compaction-refused"
 #: etcd's default, which is assumed if no address shows its metrics.
 _QUOTA_BYTES = 2 << 30
 _QUOTA_METRIC = re.compile(rb"^etcd_server_quota_backend_bytes (\S+)$", re.MULTILINE)
@@ -41,11 +45,28 @@ class Compactor:
         if time.monotonic() >= self._quota_due:
             self._quota, self._quota_due = _smallest_quota(self._config), time.monotonic() + _QUOTA_SECONDS
         self._live_bytes = min(self._live_bytes, used)
-        if 2 * used > self._live_bytes + self._quota and used > self._live_bytes:
-            log.info("etcd holds %d bytes of %d: dropping its history", used, self._quota)
+        is_due = 2 * used > self._live_bytes + self._quota and used > self._live_bytes
+        is_refused = is_due and not self._compact(revision, used)
+        if is_refused == bool(etcd.get(REFUSED, fast=True)):
+            return
+        if is_refused:
+            log.warning("etcd holds %d bytes of %d, and does not let Kestrel compact it", used, self._quota)
+            etcd.put(REFUSED, True)
+        else:
+            etcd.delete(REFUSED)
+
+    def _compact(self, revision: int, used: int) -> bool:
+        """False if it is not permitted. etcd has just taken the same credential, so that is no outage."""
+        etcd = copy.copy(self._etcd)
+        etcd.blames_credential = True
+        try:
             with contextlib.suppress(Rejected):  # Someone else has just done so.
                 etcd.call(etcd.client.compact, revision, idempotent=True)
-            self._live_bytes = used
+        except AccessDeniedError:
+            return False
+        log.info("etcd held %d bytes of %d: its history is dropped", used, self._quota)
+        self._live_bytes = used
+        return True
 
 
 def _smallest_quota(config: Config) -> int:

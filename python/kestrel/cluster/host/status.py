@@ -7,7 +7,7 @@ import threading
 
 from kestrel.cluster import topology
 from kestrel.cluster.config import Config, Host
-from kestrel.cluster.etcd import Etcd, connect_to
+from kestrel.cluster.etcd import Etcd, compaction, connect_to
 from kestrel.cluster.etcd.disk import ask_host, ask_hosts
 from kestrel.cluster.etcd.members import DESIRED_MEMBERS, members
 from kestrel.cluster.membership import HEAD_KEY, FailingNode
@@ -36,6 +36,7 @@ def describe(config: Config, etcd: Etcd, nodes: dict[str, Member], failing: dict
         },
         "etcd": etcd_members(config, etcd),
         "etcd_alarms": etcd.alarms(),
+        "etcd_refuses_compaction": bool(etcd.get(compaction.REFUSED, fast=True)),
     }
 
 
