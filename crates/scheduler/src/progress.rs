@@ -40,6 +40,8 @@ pub struct Progress {
     pub slowest_nodes: Vec<String>,
     /// Why nothing is running or getting on, if that has lasted.
     pub stalled: Option<String>,
+    /// A shard that the job needs and cannot read. Other tasks may still be running.
+    pub lost_shard: Option<u32>,
     /// The nodes that have given notice and may go, or have gone; and whether each handed over all that the job needs.
     pub released: BTreeMap<String, bool>,
     /// For the next coordinator.

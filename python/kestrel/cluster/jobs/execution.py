@@ -21,7 +21,7 @@ from kestrel.cluster.catalog.records import Job
 from kestrel.cluster.context import Context
 from kestrel.cluster.errors import Garbled
 from kestrel.cluster.etcd import Clause, Entry, Get, Leadership, Modified, Put, request_bytes_max
-from kestrel.cluster.jobs import disk_room, question, replacement, resumption, sizing, staffing
+from kestrel.cluster.jobs import disk_room, lost_input, question, replacement, resumption, sizing, staffing
 from kestrel.cluster.jobs.client import queue_writes
 from kestrel.cluster.jobs.commit import commit_writes, have_vanished, wait_for_hosts_that_stay
 from kestrel.cluster.jobs.early_check import EarlyCheck
@@ -144,7 +144,7 @@ class Execution:
             # This release's tasks might misread those files.
             self._start_again(job, "was begun by another release")
             return
-        publisher = Publisher(self._context, job.id, lambda: self._guards(job), earlier)
+        publisher = Publisher(self._context, job.id, lambda: self._guards(job), earlier, snapshot)
         relocated_at, departures, lacks_stand_in, plan = 0.0, 0, threading.Event(), None
         early_check = EarlyCheck()
         if is_new and not job.options.get("on_repeat"):
@@ -169,6 +169,8 @@ class Execution:
                 if may_have_moved and driver.now() > relocated_at + _RELOCATE_SECONDS:
                     relocated_at, departures = driver.now(), driver.departures
                     driver.in_background(lambda: self._relocate(job, snapshot, driver, lacks_stand_in))
+                    if (index := publisher.lost_shard) is not None:
+                        driver.in_background(partial(self._end_if_gone, snapshot, index, driver))
         if driver.ending["do"] == "commit":
             return self._commit(job, snapshot, driver, left_out, lambda: is_over(job))
         reason = _explain(failure := driver.ending["failure"], snapshot)
@@ -356,6 +358,11 @@ class Execution:
             if not any(holds(member, file) for member in membership.present(file.nodes, members)):
                 return lacks_stand_in.set()
 
+    def _end_if_gone(self, snapshot: Snapshot, index: int, driver: Driver) -> None:
+        if lost_input.is_gone(self._etcd, self._detector.store, snapshot.shards[index]):
+            failure = {"shard-lost": {"index": index, "is_gone": True}}
+            driver.ending = driver.ending or {"do": "fail", "failure": failure}
+
     def _commit(
         self,
         job: Job,
@@ -491,11 +498,8 @@ def _explain(failure: dict, snapshot: Snapshot) -> str:
                 f"id {id_of(repeated, snapshot.id_type)} appears {where} of dataset {dataset}: remove one batch with "
                 f"`kestrel drop {dataset} {second}`, ingest it again without that id, and run under a new job id"
             )
+        case {"shard-lost": {"index": index, "is_gone": True}}:
+            return lost_input.describe(snapshot, index, is_gone=True)
         case {"shard-lost": {"index": index}}:
-            shard = snapshot.shards[index]
-            return (
-                f"no copy of {shard.folder}/{shard.file.name}, part of batch {shard.batch} of dataset {dataset}, "
-                f"can be read (it was on {' and '.join(shard.file.nodes)}): bring one of them back, or mend the "
-                "network to it, and run the job again"
-            )
+            return f"{lost_input.describe(snapshot, index)}, and run the job again"
     return explain(failure)

@@ -7,9 +7,11 @@ import json
 import threading
 from collections.abc import Callable
 
+from kestrel.cluster.catalog.manifest import Snapshot
 from kestrel.cluster.catalog.records import PROGRESS
 from kestrel.cluster.context import Context
 from kestrel.cluster.etcd import Clause, Get, Modified, Put
+from kestrel.cluster.jobs import lost_input
 from kestrel.errors import KestrelError
 from kestrel.runtime.driver import Driver
 
@@ -25,9 +27,15 @@ class Publisher:
     """`earlier` is what an earlier coordinator published. The round and the share done never go back."""
 
     def __init__(
-        self, context: Context, job_id: str, guards: Callable[[], list[Clause]], earlier: dict
+        self,
+        context: Context,
+        job_id: str,
+        guards: Callable[[], list[Clause]],
+        earlier: dict,
+        snapshot: Snapshot,
     ) -> None:
         self._etcd, self._key, self._guards = context.etcd, PROGRESS + job_id, guards
+        self._snapshot = snapshot
         #: It also learns of the nodes that were added since this one read the cluster file.
         self._host_of = {node.name: node.host for node in context.config.nodes.values()}
         self._live_count = -1
@@ -45,8 +53,13 @@ class Publisher:
 
     @property
     def is_stalled(self) -> bool:
-        """Whether the latest progress says that no task can run."""
+        """Whether the latest progress says that no task can run, or that a shard is missed."""
         return bool(self._latest.get("stalled"))
+
+    @property
+    def lost_shard(self) -> int | None:
+        """The number of a shard that the job needs and cannot read, by the latest progress."""
+        return self._latest.get("lost_shard")
 
     def offer(self, driver: Driver) -> None:
         """Called after every step. A new round goes out at once. So does a crash, since its task may come here next."""
@@ -60,6 +73,8 @@ class Publisher:
             return
         self._next_at, self._crashes = now + _INTERVAL_SECONDS, driver.crashes
         new = json.loads(driver.schedule.progress())
+        if (index := new.get("lost_shard")) is not None:
+            new |= {"stalled": lost_input.describe(self._snapshot, index), "seconds_left": None}
         if not old["plan"] and (plan := driver.schedule.plan()):
             new["plan"] = outline(json.loads(plan))
         done = 0.0 if new["seconds_left"] is None else min(0.99, now / (now + new["seconds_left"]))
