@@ -192,13 +192,6 @@ impl Input {
         Ok(digest.map_err(Failure::from)?)
     }
 
-    /// The low half of `digest_under` the id 0, for each row from `start` up to `stop`, as little-endian uint64.
-    fn hash_vectors<'py>(&self, py: Python<'py>, start: u64, stop: u64) -> PyResult<Bound<'py, PyByteArray>> {
-        let hashes =
-            py.detach(|| self.0.read(start..stop).map(|points| kestrel_tables::hash_vectors(&points)));
-        Ok(PyByteArray::new(py, bytemuck::cast_slice(&hashes.map_err(Failure::from)?)))
-    }
-
     /// Every row's id, as little-endian uint64.
     fn ids<'py>(&self, py: Python<'py>) -> PyResult<Bound<'py, PyByteArray>> {
         let ids = uninterrupted(py, || Ok(self.0.ids(0..self.0.rows())?))?;

@@ -109,11 +109,11 @@ def reading(arguments: argparse.Namespace):
     return Reading(*(getattr(arguments, name) for name in Reading._fields))
 
 
-def open_input(arguments: argparse.Namespace, paths: list, keep: list[str], first_id: int = 0):
+def open_input(arguments: argparse.Namespace, paths: list, keep: list[str]):
     """The `Source` that `add_input_options` and the metric describe."""
     from kestrel.io.source import open_files
 
-    source = open_files(paths, reading(arguments), keep, first_id)
+    source = open_files(paths, reading(arguments), keep)
     if source.remark:
         print(f"note: {source.remark}", file=sys.stderr)
     return source

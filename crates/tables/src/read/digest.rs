@@ -8,11 +8,6 @@ pub fn digest_of(points: &Points) -> u128 {
     (0..points.len()).map(|row| hash_row(points.vector(row), points.ids[row])).fold(0, u128::wrapping_add)
 }
 
-/// The low half of what each row would add to the digest, if its id were 0.
-pub fn hash_vectors(points: &Points) -> Vec<u64> {
-    (0..points.len()).map(|row| hash_row(points.vector(row), 0) as u64).collect()
-}
-
 fn hash_row(vector: &[f32], id: u64) -> u128 {
     xxh3_128_with_seed(bytemuck::cast_slice(vector), id)
 }

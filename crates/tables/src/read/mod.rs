@@ -18,7 +18,7 @@ use kestrel_search::Points;
 use kestrel_task::Metric;
 
 pub use blocks::{HASHED_BLOCK_BYTES, InputFile, hash_blocks};
-pub use digest::{digest_of, hash_keys, hash_vectors};
+pub use digest::{digest_of, hash_keys};
 pub use input::Input;
 pub use table::IdSource;
 pub use values::Element;
