@@ -14,7 +14,7 @@ from kestrel.cluster.jobs.window import Window
 from kestrel.cluster.restore import gate
 from kestrel.cluster.storage import ingest
 from kestrel.cluster.storage.drop import drop
-from kestrel.cluster.storage.feed import Feed, empty_feed_warning, ingest_feed
+from kestrel.cluster.storage.feed import EMPTY_FEED, Feed, ingest_feed
 from kestrel.cluster.storage.results import JobResult
 from kestrel.core.options import JobOptions
 from kestrel.errors import InputError, JobFailedError
@@ -70,7 +70,6 @@ class Client:
         reject_to: str | os.PathLike | None = None,
         max_rejects: int = REJECTS_DEFAULT,
         by_position: bool = False,
-        allow_empty: bool = False,
     ) -> Batch | None:
         """Adds points, given as to `kestrel.knn`, and returns once all their copies are stored.
 
@@ -80,7 +79,7 @@ class Client:
         `by_position` confirms that the dataset's batches without names have this one's features, in its order.
 
         With `reject_to`, up to `max_rejects` bad rows of files with ids or keys are listed in that file and left out, with a warning.
-        Files that hold no rows are refused. With `allow_empty` this warns and returns None, or raises `ConflictError` if `batch` exists.
+        Files that hold no rows add no batch: this then warns, and returns None, or raises `ConflictError` if `batch` exists.
         """
         options = {"id_column": id_column, "vector_column": vector_column, "round_float64": round_float64}
         first_id = None if first_id is None else operator.index(first_id)
@@ -105,7 +104,7 @@ class Client:
         rejects = Rejects(reject_to, max_rejects, warnings.warn) if reject_to else None
         feed = Feed(dataset, batch, paths, reading, inputs.names_in(keep), rejects, first_id)
         if not (answer := ingest_feed(self._config, self._etcd, feed, add)):
-            warnings.warn(empty_feed_warning(feed, allow_empty), stacklevel=2)
+            warnings.warn(EMPTY_FEED, stacklevel=2)
         return answer and answer.batch
 
     def datasets(self) -> list[datasets.Dataset]:

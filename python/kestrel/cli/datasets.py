@@ -50,7 +50,6 @@ def register(commands) -> None:
         help="leave bad rows out, and list them here as CSV, or in a .parquet; it needs ids or keys",
     )
     add("--max-rejects", type=int, metavar="N", help="refuse the input if more rows are bad (default: 100)")
-    add("--allow-empty", action="store_true", help="only warn if the input has no rows")
     parser.add_argument("--json", action="store_true")
     shared.add_metric_option(parser, "of all the dataset's jobs; the same for each of its batches")
     shared.add_input_options(parser)
@@ -139,7 +138,7 @@ def _ingest(arguments) -> None:
     known = arguments.if_changed and feed.unchanged_batch(config, etcd, files)
     answer = known or feed.ingest_feed(config, etcd, files, add)
     if not answer:
-        warn(feed.empty_feed_warning(files, arguments.allow_empty))
+        warn(feed.EMPTY_FEED)
         if arguments.json:
             print(json.dumps({"dataset": arguments.dataset, "points": 0, "new": False}))
         return

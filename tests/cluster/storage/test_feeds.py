@@ -143,20 +143,15 @@ def test_a_few_bad_rows_are_set_aside_and_never_in_silence(rig, tmp_path):
     ]
 
 
-def test_an_empty_feed_can_be_allowed_but_no_absent_or_unreadable_one(rig, tmp_path):
+def test_an_empty_feed_is_no_error_but_an_absent_or_unreadable_one_is(rig, tmp_path):
     (tmp_path / "_SUCCESS").touch()
-    refused = rig.kestrel("ingest", "empty", tmp_path, check=False)
-    assert refused.returncode == 3 and "--allow-empty" in refused.stderr
-    command = "ingest", "--allow-empty", "empty", tmp_path
-    assert "no rows" in rig.kestrel(*command).stderr
+    assert "no rows" in rig.kestrel("ingest", "empty", tmp_path).stderr
     pq.write_table(rig.points(1)[:0], tmp_path / "part.parquet")
-    with pytest.raises(errors.InputError, match="allow_empty"):
-        rig.client.ingest("empty", tmp_path)
     with pytest.warns(UserWarning, match="no rows"):
-        assert not rig.client.ingest("empty", tmp_path, reject_to=rig.folder / "none.csv", allow_empty=True)
-    assert rig.kestrel(*command, tmp_path / "absent", check=False).returncode
+        assert rig.client.ingest("empty", tmp_path, reject_to=rig.folder / "none.csv") is None
+    assert rig.kestrel("ingest", "empty", tmp_path, tmp_path / "absent", check=False).returncode
     (tmp_path / "cut.parquet").touch()
-    assert rig.kestrel(*command, check=False).returncode == 3
+    assert rig.kestrel("ingest", "empty", tmp_path, check=False).returncode == 3
     assert "empty" not in [dataset.name for dataset in rig.client.datasets()]
 
 

@@ -17,6 +17,7 @@ from kestrel.io import columns, feeds
 from kestrel.io.lake import conversion, copies
 from kestrel.io.source import Reading, Source, open_files
 
+EMPTY_FEED = "the input has no rows, so no batch was added"
 Paths = Sequence[str | os.PathLike[str]]
 
 
@@ -78,16 +79,6 @@ def ingest_feed(
             f"if the feed was withdrawn, `kestrel drop {feed.dataset} {batch.name}`"
         )
     return None
-
-
-def empty_feed_warning(feed: Feed, is_allowed: bool) -> str:
-    """Raises `InputError` instead unless the user allows an empty feed, since a folder that is not mounted looks the same."""
-    if not is_allowed:
-        raise InputError(
-            f"{feed.paths[0]} has no rows; check that it is delivered and mounted, "
-            "or pass --allow-empty (`allow_empty=True` in Python)"
-        )
-    return "the input has no rows, so no batch was added"
 
 
 def _typed_keep(etcd: Etcd, feed: Feed) -> list[str]:
