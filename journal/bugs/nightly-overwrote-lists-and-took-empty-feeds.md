@@ -6,6 +6,7 @@ what was acted on was gone. An empty or unmounted feed gave exit 0 and a list wi
 **Fix.** A list is written as a draft, synced, and given its name by `ln`, which cannot replace a file. The night's own day follows the rule
 of earlier days: it is listed if it has no list, or has gained rows.
 The script refuses a day with no rows, or under a quarter of the median day's rows, until `DAY.allow-short` exists.
+It counts again after the job: at first it did not, and yesterday's feed with ten new rows gave a list of ten cards and exit 0.
 
 **What was rejected.**
 

@@ -153,6 +153,19 @@ def test_an_empty_or_short_feed_fails_each_night_until_it_is_allowed(start_rig, 
     assert night(rig) == 0 and listed() == [usual, short, today]
 
 
+def test_so_does_a_feed_that_nearly_only_repeats_an_earlier_day(start_rig, capfd):
+    rig, (usual, stale, today) = start_rig(2), map(days_ago, (2, 1, 0))
+    for folder in ("reports", "backups"):
+        (rig.folder / folder).mkdir()
+    for day, first_id in (usual, 0), (stale, 10), (today, 1000):
+        (rig.folder / f"feeds/{day}").mkdir(parents=True)
+        parquet(rig, 200, first_id).rename(rig.folder / f"feeds/{day}/part.parquet")
+    for day in (stale, today):
+        assert night(rig, day) == InputError.exit_code
+        assert f"{stale}.allow-short" in capfd.readouterr().err
+    assert sorted(path.stem for path in (rig.folder / "reports").glob("*[0-9].csv")) == [usual, today]
+
+
 def test_a_night_whose_ingest_fails_still_makes_room(rig):
     """Here its feed is damaged. Full disks fail an ingest likewise, and would on every later night."""
     for folder in ("reports", f"feeds/{days_ago(0)}"):
