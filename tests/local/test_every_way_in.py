@@ -221,13 +221,16 @@ def test_setting_bad_rows_aside_lifts_no_refusal(cells, message):
         ["x", "1767225600", "1767225601.25"],
         ["x;y", "0,5;1", "1767225601,0;1"],
         ["vector", "[0 1]", "[2 1767225601]"],
+        ["x", "0", "1767225601.25", "1767225602.25"],
+        ["vector", "[1767225600 1]", "[1767225601.25 2]"],
+        ["x", "1.7e+18", "1.767225601e+18"],
     ],
     ids=" ".join,
 )
 def test_the_whole_digits_of_a_csv_are_rounded_only_on_request(lines):
     with pytest.raises(InputError, match="line 3 has .* float32 cannot hold"):
         kestrel.knn(written(*lines), 1)
-    assert len(kestrel.knn("a.csv", 1, round_float64=True).ids) == 2
+    assert len(kestrel.knn("a.csv", 1, round_float64=True).ids) == len(lines) - 1
 
 
 @pytest.mark.parametrize(
@@ -235,6 +238,14 @@ def test_the_whole_digits_of_a_csv_are_rounded_only_on_request(lines):
 )
 def test_a_large_decimal_of_a_csv_is_the_nearest_float32(cell):
     assert kestrel.knn(written("x", "0", cell), 1).distances[0, 0] == np.float32(cell)
+
+
+@pytest.mark.parametrize("form", ["%.9g", "%.7e", "%g", "%.18e", "%s"])
+@pytest.mark.parametrize("scale", [1e9, 1e20])
+def test_float32_is_read_from_a_csv_in_any_number_of_digits(form, scale):
+    cells = [form % value for value in np.float32(np.random.default_rng(0).uniform(1, 9, 50) * scale)]
+    found = kestrel.knn(written("x", *cells), 1)
+    assert found.to_arrow() == kestrel.knn(np.float32(cells)[:, None], 1).to_arrow()
 
 
 @pytest.mark.parametrize(

@@ -163,8 +163,9 @@ class CsvFile:
         if floats.null_count:
             self.fault = self.fault or fault(floats.is_null().index(True).as_py())
         texts, rounded = (values, floats) if kind == pa.float32() else (values.flatten(), floats.flatten())
-        if not self.rounding and (at := _first_changed(texts, rounded)) is not None:
-            row = rows[at if texts is values else pc.list_parent_indices(values)[at].as_py()]
+        owners = np.arange(len(values)) if texts is values else pc.list_parent_indices(values).to_numpy()
+        if not self.rounding and (at := _first_changed(texts, rounded, owners)) is not None:
+            row = rows[owners[at]]
             self.rounding = (
                 f"{self._path}: line {self._lines[row]} has {texts[at]} under {name!r}, which float32 cannot hold "
                 "exactly; subtract a common offset, or allow rounding with --round-float64 (in Python, round_float64=True)"
@@ -172,24 +173,37 @@ class CsvFile:
         return floats
 
 
-def _first_changed(texts: pa.Array, floats: pa.Array) -> int | None:
-    """The place of the first whole number that float32 changes. Where all are that large, as times are, any number counts.
+def _first_changed(texts: pa.Array, floats: pa.Array, owners: NDArray[np.intp]) -> int | None:
+    """The place of the first whole number that float32 changes. `owners` has each value's row, in order.
 
-    A decimal is unchanged if its float32 prints the same, or if even float64 has no digit for its units.
+    Where most of a coordinate's values are that large, as times are, any decimal up to 2^63 counts too. Elsewhere one
+    with a fraction does not, nor does one so large that even float64 has no digit for its units.
     """
     narrow = floats.to_numpy(zero_copy_only=False)
-    if not len(places := np.flatnonzero((np.abs(narrow) >= 2**24) & np.isfinite(narrow))):
+    is_large = (np.abs(narrow) >= 2**24) & np.isfinite(narrow)
+    if not len(places := np.flatnonzero(is_large)):
         return None
+    axes = np.arange(len(owners)) - np.searchsorted(owners, owners)
+    is_like_time = (2 * np.bincount(axes, is_large) > np.bincount(axes))[axes]
     wide = texts.take(places).cast(pa.float64()).to_numpy()
-    is_suspect = (wide != narrow[places]) & ((wide % 1 == 0) | (len(places) == len(narrow)))
+    is_suspect = (wide != narrow[places]) & ((wide % 1 == 0) | is_like_time[places])
     for at in places[is_suspect | (np.abs(wide) >= 2**53)].tolist():
         value = Decimal(text := texts[at].as_py())
-        is_decimal = not text.lstrip("+-").isdigit()
-        if value != float(narrow[at]) and not (
-            is_decimal and (abs(value) > 2**53 or value == Decimal(str(narrow[at])))
-        ):
+        if text.lstrip("+-").isdigit():
+            is_changed = value != float(narrow[at])
+        else:
+            is_changed = abs(value) <= 2 ** (63 if is_like_time[at] else 53) and not _prints_as(
+                narrow[at], value
+            )
+        if is_changed:
             return int(at)
     return None
+
+
+def _prints_as(number: np.float32, value: Decimal) -> bool:
+    """Whether `value` is that float32 in its shortest form, or to as many digits as `value` has."""
+    places = len(value.as_tuple().digits) - 1
+    return value in (Decimal(str(number)), Decimal(f"{float(number):.{places}e}"))
 
 
 def lossless_type(numbers: list[pa.Array], holds_ids: bool, holds_amounts: bool) -> pa.DataType:
