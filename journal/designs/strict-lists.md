@@ -37,6 +37,9 @@ yesterday's rows, and today's `C7  ` would be listed.
 
 A word without digits counts as a part only if no listed value has a space. Otherwise `Shell Shop`, in a list of merchants, would be refused beside `Shell`.
 
+Two values of one format whose digits are only grouped otherwise, such as `10.1.11.1` and `10.11.1.1`, do not resemble each other.
+At first they did, and a sound list of addresses was refused: a blocked value usually has no point.
+
 ## What it costs
 
 `outliers --by` on a folder of 2M points, with a million values of which 329,548 match. Single runs on busy cores, in CPU seconds:

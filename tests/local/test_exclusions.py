@@ -90,6 +90,7 @@ def test_every_card_of_a_file_is_left_out(left_out, column, text):
         "Frozen cards\n\nNAME\n#1\n",
         "#1\nNAME,score\n#2,9\n",
         "NAME,score\n#1,9\nscore,NAME\n8,#2\n",
+        "NAME,why\n#1,lost\nUnnamed: 0,NAME\n0,#2\n",
         "why,NAME\nstolen,#1\nFrozen on 30 March, 2\nwhy,NAME\nlost,#3\n",
         "\ufeffNAME\r\n#1\r\n#2\ufeffNAME\r\n#3\r\n",
         "\ufeff#1\r\n\ufeff#2\r\n",
@@ -125,6 +126,9 @@ MISSPELT = [
     ("4111111111111111", "4111 1111 1111 1111"),
     ("41112222", "4111 2222 lost"),
     ("5111-1111", "51111111"),
+    ("12-0045", "12-45"),
+    ("3782-822463-10005", "3782-8224-6310-005"),
+    ("7.10", "7.1"),
     ("4005", "4005.0"),
     ("4006.0", "4006"),
     ("4007", '="4007"'),
@@ -159,6 +163,13 @@ def test_a_card_is_left_out_without_those_that_resemble_it(tmp_path):
     out = of_cards(tmp_path, ["7", "007", "ab", "AB", "Shell", "Shell Station"])
     listed = kestrel.outliers(out, exclude={"card": ["7", "AB", "Shell Shop"]})
     assert set(listed["card"].to_pylist()) == {"007", "ab", "Shell", "Shell Station"}
+
+
+def test_the_same_digits_in_other_groups_are_another_value(tmp_path):
+    cards = ["10.1.11.1", "123-45", "B2-17", "1-2345", "x", "y"]
+    out = of_cards(tmp_path, cards)
+    listed = kestrel.outliers(out, exclude={"card": ["10.11.1.1", "12-345", "B21-7", "x"]})
+    assert set(listed["card"].to_pylist()) == set(cards) - {"x"}
 
 
 @pytest.mark.parametrize("written", ["0xa1b2", "A1:B2", "C7"])

@@ -19,6 +19,8 @@ _SEPARATORS = ",;\t|"
 _OTHER_SEPARATOR = re.compile(r"[;\t|]")
 _EMPTY_ROW = re.compile(r'[\s,;|"]*')
 _DIGIT = re.compile(r"\d")
+#: It has a digit, but is no phrase, as the name `Unnamed: 0` is.
+_LIKE_A_CARD = re.compile(r"(?!.*[a-z]:? ).*\d")
 
 
 class Cell(str):
@@ -139,7 +141,7 @@ def _from_text(text: str, path: str, column: str) -> Iterator[Cell]:
                 is_split = width == 1 and not own[0].startswith('"') and _OTHER_SEPARATOR.search(value)
                 is_unfit = is_split or len(row) < width or any(row[width:])
                 # A row with a card is no header, though its country may be called ID.
-                if (is_unfit or not _DIGIT.search(value)) and _header(own[0], path, column):
+                if (is_unfit or not _LIKE_A_CARD.match(value)) and _header(own[0], path, column):
                     raise refusal("is a header, but not the first line")
                 if is_unfit:
                     raise refusal("does not fit the header" if header else "is more than one value")

@@ -27,6 +27,7 @@ _ROWS_AT_ONCE = 1 << 22
 _NUMBER = re.compile(r"\W*(?!\d{1,3}[.,]\d{3}\W*\Z)(\d+(?:[.,]\d+|(?=e))(?:e[-+]?\d{1,2})?)\W*")
 _MARKS = re.compile(r"[\W_]+")
 _LEADING_ZEROS = re.compile(r"(?<!\d)0+(?=\d)")
+_DIGITS = re.compile(r"(\d+)")
 _WORD = re.compile(r"[\w.+-]+")
 _GROUPED_DIGITS = re.compile(r"(?<!\w)\d+(?: \d+)+(?!\w)")
 _ITEM = re.compile(r"[^,;|\t\r\n]+")
@@ -38,6 +39,17 @@ def canonical(text: str) -> str:
     if number := _NUMBER.fullmatch(folded):
         folded = f"{Decimal(number[1].replace(',', '.')).normalize():f}"
     return _LEADING_ZEROS.sub("", _MARKS.sub("", folded).removeprefix("0x")) or folded.strip()
+
+
+def _forms(text: str) -> tuple[str, str]:
+    """Two values that share one resemble each other. The second finds the zeros of a later group, as in `12-0045`."""
+    return canonical(text), _LEADING_ZEROS.sub("", text)
+
+
+def _is_regrouped(one: str, other: str) -> bool:
+    """Whether they have one format and the same digits, in other groups. `10.1.11.1` is no spelling of `10.11.1.1`."""
+    ones, others = _DIGITS.split(one), _DIGITS.split(other)
+    return one != other and ones[::2] == others[::2] and "".join(ones[1::2]) == "".join(others[1::2])
 
 
 def parts_of(text: str, *, every_word: bool = False) -> list[str]:
@@ -87,22 +99,26 @@ def refuse_near_misses(
     """
     column, distinct = excluded.column, pa.chunked_array([comparable(listed).unique()])
     shown = texts(distinct)
-    if listed.type in (pa.string(), pa.large_string()):
-        twins = {canonical(text): text for text in shown}
-    elif listed.type in (pa.binary(), pa.large_binary()) or pa.types.is_fixed_size_binary(listed.type):
-        twins = {canonical(text): text for text in shown}
-        twins |= {canonical(bytes.fromhex(text).decode(errors="replace")): text for text in shown}
-    else:
+    readings = [(text, text) for text in shown]
+    if listed.type in (pa.binary(), pa.large_binary()) or pa.types.is_fixed_size_binary(listed.type):
+        readings += [(bytes.fromhex(text).decode(errors="replace"), text) for text in shown]
+    elif listed.type not in (pa.string(), pa.large_string()):
         return
+    twins: dict[str, list[str]] = {}
+    for reading, text in readings:
+        for form in set(_forms(reading)):
+            twins.setdefault(form, []).append(text)
     twins.pop("", None)
     # Among names such as `Shell Station`, one word is no sign of a remark.
     every_word, header = not any(" " in text.strip() for text in shown), canonical(column)
 
     def twin_of(value: Any) -> str | None:
-        whole = canonical(text := as_text(value))
+        whole, unpadded = _forms(text := as_text(value))
+        parts = map(canonical, parts_of(text, every_word=every_word))
         # A file that does not end its last line runs into the header of one that is joined to it.
-        forms = whole, whole.removesuffix(header), *map(canonical, parts_of(text, every_word=every_word))
-        return next((twins[form] for form in forms if form in twins), None)
+        forms = whole, unpadded, whole.removesuffix(header), *parts
+        found = (twin for form in forms for twin in twins.get(form, ()))
+        return next((twin for twin in found if not _is_regrouped(text, twin)), None)
 
     suspects = [(value, twin) for value in excluded.values if (twin := twin_of(value))] if twins else []
     if not suspects:
