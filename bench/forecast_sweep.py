@@ -30,7 +30,7 @@ def run_job(cluster: Cluster, seed: int) -> list[object]:
     shape, flaw, points = spoilt_points(seed, POINTS[seed % len(POINTS)])
     file, name = cluster.folder.with_name("points.npy"), f"seed-{seed}"
     np.save(file, points)
-    cluster.call("ingest", name, file, "--batch", "all", "--first-id=0")
+    cluster.call("ingest", name, file, "--batch", "all")
     file.unlink()
     client = kestrel.connect(cluster.folder)
     cluster.call("run", name, "--job", name, "--quiet")

@@ -22,13 +22,20 @@ No threshold can be right. A feed of which half recurs is a correction at one ba
 | Option | For | Against |
 |---|---|---|
 | Another guess | No command changes | It fails in silence, in both directions. |
-| Number every input from 0, as matrices were | A feed that is sent again repeats its ids | So does every other feed, and `--on-repeat first` would discard distinct points. |
+| Number every input from 0, as matrices are | A feed that is sent again repeats its ids | So does every other feed, and `--on-repeat first` would discard distinct points. |
 | Take one batch without ids into an empty dataset | A first trial needs no option | The command that worked on the first night fails on the second, and the rule has an exception. |
-| Refuse input without ids, a key or a first id | One rule, checked before a row is stored | It breaks commands that worked. |
+| Refuse all input without ids, a key or a first id | One rule, checked before a row is stored | It breaks every command that ingests a matrix, and gains nothing there. |
+| Refuse only such tables | The same, for the input that could count twice | It breaks the commands that ingest those. |
 
-The last was built, in `cluster/storage/identity.py`. `--first-id 0` is now a declaration, where it was the default, and Python has `first_id`.
+The last was built, in `cluster/storage/identity.py`. For a table, `--first-id 0` is now a declaration, where it was the default, and Python has `first_id`.
 A row whose key is null is refused too, since `--on-repeat first` would keep it once for each delivery.
-Five modules went, with the offers by which concurrent ingests compared their rows, and five fields of a batch's record. Stored records keep those fields, unread.
+Four modules went, with the offers by which concurrent ingests compared their rows, and five fields of a batch's record. Stored records keep those fields, unread.
+
+## A wrong turn: matrices
+
+The first version refused matrices too, and some twenty files of tests had to gain `first_id=0`. But the format of a matrix declares its ids: they are the numbers of its rows.
+A matrix that is sent again repeats them, so it never counts twice. Another matrix repeats them too, and then `--on-repeat first` fails rather than lose distinct points (`jobs/row_numbers.py`).
+So matrices are taken as before. The copy of an orphaned one has a mark in its footer, by which that check still applies once the copy is ingested.
 
 ## What stays, for stored batches
 
@@ -37,8 +44,6 @@ Each of these compares digests or reads revisions.
 - A dataset with batches that lack ids takes new ones of either kind. Its first declared batch settles which.
 - An input whose vectors are exactly those of such a batch is refused. The likeliest way to double a feed is to follow the refusal's advice with one that was already stored.
 - `adopt --all` leaves an orphan if it or another batch lacks ids, unless the two stood in one catalog together. The operator may name it.
-- Matrices that were numbered from 0 unasked still fail `--on-repeat first` if they would lose distinct points (`jobs/row_numbers.py`).
-  The copy of such an orphan has no ids, so it cannot pass for a batch that declared them. That replaced a mark in the copy's footer.
 
 A part of a stored batch that is sent again with ids counts twice. The upgrade guide says to drop the batch first.
 

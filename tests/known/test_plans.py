@@ -13,6 +13,6 @@ def test_codes_for_missing_values_do_not_put_a_job_on_one_node(start_rig):
     rig, random = start_rig(12), np.random.default_rng(0)
     points = clusters(random, 200_000)
     codes_for_missing_values(points, random)
-    rig.client.ingest("cards", points, first_id=0)
+    rig.client.ingest("cards", points)
     plan = json.loads(rig.kestrel("plan", "cards", "--json").stdout)
     assert plan["chosen"]["regions"] > 1

@@ -11,7 +11,7 @@ from tests.known.marks import known_but_not_run
 
 def cancel_in_the_last_round(rig) -> str:
     """Returns the job's folder."""
-    rig.client.ingest("cards", flat_cloud(40_000), first_id=0)
+    rig.client.ingest("cards", flat_cloud(40_000))
     hold = rig.arm("task.finish.start", "always hold")
     rig.kestrel("run", "cards", "--job=night", "--detach", "--regions=4")
     rig.until(lambda: "finish" in records.history(rig.etcd, "night").get("attempts", ()))

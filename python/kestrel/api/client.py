@@ -74,7 +74,7 @@ class Client:
         """Adds points, given as to `kestrel.knn`, and returns once all their copies are stored.
 
         A batch is known by its contents, so the same points are never added twice. Every row needs an id or a key that is
-        distinct across the whole dataset: rows that have neither take `ids`, or are numbered from `first_id`.
+        distinct across the whole dataset: give `ids` or `first_id` with every matrix but the first, and `first_id` with a table that has neither.
         All batches of a dataset have one `metric`, which its jobs use, and one kind of id, and `keep` the same columns.
         `by_position` confirms that the dataset's batches without names have this one's features, in its order.
 

@@ -18,7 +18,7 @@ def register(commands) -> None:
         "add points to a dataset; exit 0 is the acknowledgement",
         "Checks the input, and stores it as one batch, on as many hosts as the cluster keeps copies. A batch is known by its contents, so "
         "the same command can be run again after any failure, and never adds its points twice. "
-        "Every row needs an identity: an id, a key, or a number from --first-id.",
+        "A table needs ids, a key or --first-id. The rows of a matrix are numbered from 0.",
     )
     parser.add_argument("dataset", metavar="DATASET")
     parser.add_argument(
@@ -31,7 +31,7 @@ def register(commands) -> None:
         "--first-id",
         type=int,
         metavar="ID",
-        help="number the rows from here; needed if they have neither ids nor a key",
+        help="number the rows from here; a table with neither ids nor a key needs it (default for a matrix: 0)",
     )
     add = parser.add_argument
     add(

@@ -88,13 +88,13 @@ def test_a_feed_has_changed_if_it_is_numbered_otherwise(rig, tmp_path):
         return rig.kestrel("ingest", "matrices", *words, "--batch=b", "--if-changed", check=False).returncode
 
     assert ingest(*files, f"--first-id={2**64 - 19}") == InputError.exit_code
-    assert ingest(*files, "--first-id=0") == 0
-    assert ingest(*files, "--first-id=50") == ingest(*files[::-1], "--first-id=0") == ConflictError.exit_code
+    assert ingest(*files) == 0
+    assert ingest(*files, "--first-id=50") == ingest(*files[::-1]) == ConflictError.exit_code
 
 
 def test_a_feed_has_changed_if_it_was_written_through_a_map(rig):
     with tempfile.NamedTemporaryFile(dir="/dev/shm", suffix=".npy") as file:
-        command = "ingest", "mapped", file.name, "--batch=b", "--if-changed", "--first-id=0"
+        command = "ingest", "mapped", file.name, "--batch=b", "--if-changed"
         matrix = np.lib.format.open_memmap(file.name, "w+", np.float32, (10, 4))
         matrix[0] = 1
         rig.kestrel(*command)

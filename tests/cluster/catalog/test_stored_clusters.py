@@ -214,7 +214,7 @@ def check_that_nothing_is_ingested_twice(stored):
                 "ingest", dataset, stored.folder / path, "--id-column=payment", check=False
             )
             assert "already batch tuesday of dataset keyed, without their ids" in refused.stderr
-        elif dataset in FIRST_IDS and not options:
+        elif dataset == "bare" and not options:
             refused = stored.kestrel("ingest", dataset, stored.folder / path, check=False)
             assert refused.returncode == errors.InputError.exit_code and "--first-id" in refused.stderr
         elif batch in ("tuesday", "thursday"):
@@ -269,7 +269,7 @@ def check_new_batches_and_jobs(stored):
 
 def check_that_batches_without_ids_are_added_to(stored):
     inputs, bare = stored.folder / "inputs", ["monday", "tuesday", "orphan"]
-    assert not stored.json("ingest", "matrix", inputs / "matrix-monday.npy", "--first-id=0")["new"]
+    assert not stored.json("ingest", "matrix", inputs / "matrix-monday.npy")["new"]
     for first_id in (0, 5000):
         refused = stored.kestrel(
             "ingest", "bare", inputs / "bare-monday.parquet", "--first-id", first_id, check=False

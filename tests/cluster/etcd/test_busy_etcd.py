@@ -31,7 +31,7 @@ def test_an_ingest_outwaits_an_etcd_whose_requests_time_out(cluster):
         with contextlib.ExitStack() as stack:
             for host in cluster.config.hosts:
                 stack.enter_context(stuck_log(cluster, host))
-            added = pool.submit(lambda: kestrel.connect(cluster.file).ingest("cards", POINTS, first_id=0))
+            added = pool.submit(lambda: kestrel.connect(cluster.file).ingest("cards", POINTS))
             assert wait([added], 2 * PATIENCE_SECONDS).not_done, added.result()
         assert added.result().points == len(POINTS)
 

@@ -107,7 +107,7 @@ def test_an_ingest_ends_although_the_disk_of_a_spare_host_is_stuck(start_cluster
     cluster = start_cluster(4)
     np.save(tmp_path / "points.npy", POINTS)
     os.mkfifo(cluster.dir / "host3/restored-0")  # Whoever asks this disk what it has seen waits for ever.
-    cluster.kestrel("ingest", "d", tmp_path / "points.npy", "--first-id=0")
+    cluster.kestrel("ingest", "d", tmp_path / "points.npy")
 
 
 def test_a_host_whose_log_cannot_be_written_still_starts_the_head_that_it_has_won(start_cluster):
@@ -138,7 +138,7 @@ def test_hosts_that_were_appended_and_have_never_started_hold_nothing_up(start_c
     cluster = start_cluster(3)
     for _ in range(2):
         append_host(cluster, tmp_path)
-    kestrel.connect(cluster.file).ingest("d", POINTS, first_id=0)
+    kestrel.connect(cluster.file).ingest("d", POINTS)
 
 
 def test_a_member_is_not_moved_to_a_host_that_running_hosts_do_not_know(start_cluster, tmp_path):
@@ -191,17 +191,17 @@ def test_a_backup_that_was_taken_under_an_alarm_can_be_restored(start_cluster, t
     cluster.down()
     cluster.kestrel("restore", tmp_path / "backup")
     cluster.up()
-    kestrel.connect(cluster.file).ingest("cards", POINTS, first_id=0)
+    kestrel.connect(cluster.file).ingest("cards", POINTS)
     assert connect(cluster.config, patience=120).get("test").value == "kept"
 
 
 def test_a_forked_child_can_use_its_own_client_and_its_parents(start_cluster):
     cluster = start_cluster(2)
     client = kestrel.connect(cluster.file)
-    client.ingest("cards", POINTS, first_id=0)
+    client.ingest("cards", POINTS)
     uses = (
-        lambda: kestrel.connect(cluster.file).ingest("own", POINTS, first_id=0),
-        lambda: client.ingest("inherited", POINTS, first_id=0),
+        lambda: kestrel.connect(cluster.file).ingest("own", POINTS),
+        lambda: client.ingest("inherited", POINTS),
     )
     opened = client.run("cards", "nightly", 3)
     opened.to_arrow()

@@ -30,9 +30,7 @@ RUNNING, HOSTS = 6, 200
 @pytest.fixture(scope="module")
 def cluster(start_module_machines):
     cluster = start_module_machines(RUNNING, absent=HOSTS - RUNNING)
-    kestrel.connect(cluster.file).ingest(
-        "cards", np.random.default_rng(0).random((20_000, 8), np.float32), first_id=0
-    )
+    kestrel.connect(cluster.file).ingest("cards", np.random.default_rng(0).random((20_000, 8), np.float32))
     return cluster
 
 

@@ -15,7 +15,7 @@ from tests.ports import free_port
 
 def assert_a_job_commits(cluster, tmp_path):
     np.save(tmp_path / "points.npy", np.random.default_rng(0).random((2000, 4), np.float32))
-    cluster.kestrel("ingest", "points", tmp_path / "points.npy", "--first-id=0")
+    cluster.kestrel("ingest", "points", tmp_path / "points.npy")
     cluster.kestrel("run", "points", "--job", "one", "--regions", 3)
     assert cluster.status()["jobs"][0]["state"] == "committed"
 

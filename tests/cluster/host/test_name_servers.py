@@ -50,14 +50,11 @@ def lose_the_first_name_server(folder: Path) -> None:
     cluster.kestrel("etcd", "found")
     cluster.wait_for(lambda status: all(node["worker_pid"] for node in status["nodes"]))
     np.save(points := folder / "points.npy", np.random.default_rng(0).random((500, 4), np.float32))
-    cluster.kestrel("ingest", "cards", points, "--first-id=0")
+    cluster.kestrel("ingest", "cards", points)
     cluster.kestrel("run", "cards", "--job=night")
 
     is_first_dead.set()
-    commands = (
-        cluster.popen("ingest", "more", points, "--first-id=0"),
-        cluster.popen("export", "night", folder / "out"),
-    )
+    commands = cluster.popen("ingest", "more", points), cluster.popen("export", "night", folder / "out")
     errors = [command.communicate()[1] for command in commands]
     assert [command.returncode for command in commands] == [0, 0], errors
     assert sum(pq.read_metadata(path).num_rows for path in find_files(folder / "out", "*.parquet")) == 500

@@ -390,7 +390,7 @@ def ports_that_admit(cluster, secrets, tokens, folder) -> set[int]:
 
 def test_after_a_rotation_every_port_refuses_the_old_credentials(start_machines, tmp_path):
     cluster = start_machines(3)
-    kestrel.connect(cluster.file).ingest("cards", np.eye(30, dtype=np.float32), batch="kept", first_id=0)
+    kestrel.connect(cluster.file).ingest("cards", np.eye(30, dtype=np.float32), batch="kept")
     shutil.copytree(cluster.dir / "secrets", tmp_path / "secrets")
     old = Config.load(shutil.copy(cluster.file, tmp_path))
     tokens = old.secrets.token, old.secrets.read_token

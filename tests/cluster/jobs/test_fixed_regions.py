@@ -7,7 +7,7 @@ import numpy as np
 def test_regions_that_pass_the_limit_are_warned_of(start_cluster):
     cluster = start_cluster(2)
     client = kestrel.connect(cluster.file)
-    client.ingest("cards", np.random.default_rng(0).standard_normal((10_000, 24), np.float32), first_id=0)
+    client.ingest("cards", np.random.default_rng(0).standard_normal((10_000, 24), np.float32))
     planned = cluster.kestrel("plan", "cards", "--regions=8").stderr
     said = cluster.kestrel("run", "cards", "--job=night", "--regions=8", "--quiet").stderr
     report = client.result("night").report

@@ -28,7 +28,7 @@ def cloud(rows: int) -> np.ndarray:
 def shared_cluster(start_module_cluster, module_failpoints, tmp_path_factory):
     cluster = start_module_cluster(HOSTS, env=module_failpoints.env)
     np.save(path := tmp_path_factory.mktemp("cloud") / "cloud.npy", cloud(300_000))
-    cluster.kestrel("ingest", "cloud", path, "--first-id=0")
+    cluster.kestrel("ingest", "cloud", path)
     return cluster
 
 

@@ -32,7 +32,7 @@ def test_a_power_cut_leaves_a_job_under_its_limit_and_what_it_destroyed_still_co
         found = (find_files(host.disk.path, "**/job-*/*") for host in machines.hosts)
         return {path: path.stat().st_size for paths in found for path in paths}
 
-    machines.client.ingest("cards", flat_cloud(150_000), first_id=0)
+    machines.client.ingest("cards", flat_cloud(150_000))
     machines.run_until_the_last_round()
     for host in machines.hosts:
         host.freeze()
@@ -58,7 +58,7 @@ def test_a_power_cut_leaves_a_job_under_its_limit_and_what_it_destroyed_still_co
 
 def test_a_worker_that_is_killed_as_it_indexes_does_not_fetch_its_points_again(start_rig):
     rig: Rig = start_rig(2, lease_seconds=30, repair_after_seconds=600)
-    rig.client.ingest("cards", flat_cloud(30_000), first_id=0)
+    rig.client.ingest("cards", flat_cloud(30_000))
     options = {"regions": 1, "parts": 2, "max_replication": 1.0}
     # The first victim may be the coordinator too, and its successor finds the points in another way.
     for job in ("first", "second"):
@@ -84,7 +84,7 @@ RUN_WITHOUT_ROOM = ("run", "cards", "--job=night", "--detach", "--regions=3", "-
 
 def held_in_the_last_round(rig: Rig) -> Path:
     """Starts the job, and returns the failpoint that holds it."""
-    rig.client.ingest("cards", flat_cloud(30_000), first_id=0)
+    rig.client.ingest("cards", flat_cloud(30_000))
     hold = rig.arm("task.finish.start", "always hold")
     rig.kestrel(*RUN_WITHOUT_ROOM)
     rig.until(lambda: "finish" in history(rig.etcd, "night").get("attempts", ()))

@@ -13,8 +13,6 @@ from kestrel.cluster.catalog import catalog
 from kestrel.cluster.jobs.repeats import Repeats
 from kestrel.cluster.storage.left_out import LISTED_MAX
 
-from tests.cluster.catalog.stored import without_ids
-
 NAMES = {
     "ids": lambda numbers: pa.array(numbers - 100),
     "keys": lambda numbers: pa.array([f"t{number}" for number in numbers]),
@@ -87,21 +85,26 @@ def test_rows_that_share_only_their_numbers_are_no_repeats(rig, tmp_path):
     for name, rows in {"first": vectors[:100], "grown": vectors[:150], "other": vectors[150:]}.items():
         np.save(tmp_path / name, rows)
     for name in ("first", "grown"):
-        without_ids.ingest_matrix(rig, "matrices", tmp_path / f"{name}.npy", batch=name)
+        rig.kestrel("ingest", "matrices", tmp_path / f"{name}.npy", f"--batch={name}")
     assert len(rig.client.run("matrices", "grown", on_repeat="first")) == 150
     rig.kestrel("export", "grown", tmp_path / "export")
     rig.kestrel("verify", tmp_path / "first.npy", tmp_path / "grown.npy", tmp_path / "export")
-    without_ids.ingest_matrix(rig, "matrices", tmp_path / "other.npy", batch="other")
+    rig.kestrel("ingest", "matrices", tmp_path / "other.npy", "--batch=other")
     with pytest.raises(errors.JobFailedError, match=r"batch other .* --first-id"):
         rig.client.run("matrices", "other", on_repeat="first")
     rig.kestrel("ingest", "matrices", tmp_path / "other.npy", "--first-id=150")
     rig.client.drop("matrices", "other")
     assert len(rig.client.run("matrices", "mended", on_repeat="first")) == 300
 
+    for rows in (vectors[:100], vectors[100:]):
+        rig.client.ingest("arrays", rows)
+    with pytest.raises(errors.JobFailedError, match="only the numbers of its rows"):
+        rig.client.run("arrays", "arrays", on_repeat="first")
+
 
 def test_nor_are_those_of_matrices_that_an_earlier_release_numbered(rig):
     def run(dataset: str, second: np.ndarray, first_id: int = 0) -> int:
-        rig.client.ingest(dataset, vectors[:100], first_id=0)
+        rig.client.ingest(dataset, vectors[:100])
         rig.client.ingest(dataset, second, ids=np.arange(first_id, first_id + len(second), dtype=np.uint64))
         for record in rig.etcd.list(f"batches/{dataset}/"):
             newer = ("ordinal", "first_id", "has_default_ids")

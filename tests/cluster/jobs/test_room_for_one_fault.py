@@ -16,7 +16,7 @@ def node_of_worker(rig: Rig, pid: int) -> str:
 
 def test_a_region_is_not_paid_for_a_third_time_when_its_paused_owner_is_back(start_rig):
     rig: Rig = start_rig(4, lease_seconds=4, repair_after_seconds=600)
-    rig.client.ingest("cards", np.random.default_rng(0).standard_normal((30_000, 24), np.float32), first_id=0)
+    rig.client.ingest("cards", np.random.default_rng(0).standard_normal((30_000, 24), np.float32))
     rig.arm("task.finish.computed")
     rig.kestrel("run", "cards", "--job=night", "--regions=1", "--parts=4", "--detach")
     held = rig.caught("task.finish.computed")
@@ -40,7 +40,7 @@ def test_a_rack_that_is_lost_in_the_last_round_leaves_the_job_under_its_limit(st
     rig: Rig = start_rig(
         6, 6, "--racks=3", "--cores=1", lease_seconds=4, repair_after_seconds=600, confine=False
     )
-    rig.client.ingest("cards", flat_cloud(150_000), first_id=0)
+    rig.client.ingest("cards", flat_cloud(150_000))
     rig.arm("task.finish.start")
     last_round = rig.arm("task.finish.computed", "always hold")
     rig.kestrel("run", "cards", "--job=night", "--max-replication=1.8", "--detach")

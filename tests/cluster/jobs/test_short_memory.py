@@ -19,7 +19,7 @@ def run_with_crash(cluster, failpoints, folder, points, k, regions, point) -> di
     cluster.up()
     name, points = folder.name[-20:].strip("_"), points.astype(np.float32)
     np.save(folder / "in.npy", points)
-    cluster.kestrel("ingest", name, folder / "in.npy", "--first-id=0")
+    cluster.kestrel("ingest", name, folder / "in.npy")
     failpoints.arm(point, "crash")
     cluster.kestrel("run", name, "--job", name, f"--k={k}", f"--regions={regions}", "--scores", "--insist")
     cluster.kestrel("export", name, folder / "out")

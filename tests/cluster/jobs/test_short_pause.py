@@ -15,9 +15,7 @@ from tests.cluster.restore.test_replaced_catalog import paused
 )
 def test_a_short_pause_of_the_only_owner_leaves_a_job_under_its_limit(start_rig):
     rig = start_rig(4)
-    rig.client.ingest(
-        "cards", np.random.default_rng(0).standard_normal((170_000, 24), np.float32), first_id=0
-    )
+    rig.client.ingest("cards", np.random.default_rng(0).standard_normal((170_000, 24), np.float32))
     rig.arm("task.finish.computed")
     rig.kestrel("run", "cards", "--job=night", "--detach")
     held = rig.caught("task.finish.computed")

@@ -83,7 +83,7 @@ def test_points_that_are_other_only_while_they_are_stored_add_nothing(rig, tmp_p
 
     monkeypatch.setattr(Upload, "store", store_other_points)
     with pytest.raises(errors.InputError, match="start again once nothing writes to"):
-        rig.client.ingest(name := f"mapped-{given}", tmp_path if given == "file" else mapped, first_id=0)
+        rig.client.ingest(name := f"mapped-{given}", tmp_path if given == "file" else mapped)
     assert name not in [dataset.name for dataset in datasets.list_datasets(rig.etcd)]
 
 
@@ -252,10 +252,7 @@ def test_a_dataset_that_does_not_keep_a_frames_index_names_it_and_takes_the_fram
     """An earlier release dropped an evenly spaced index of `keep`, and kept any other."""
     vectors = np.stack(rig.points(700).to_pandas()["vector"])
     frame = pa.table({"amount": np.ones(700)}).to_pandas().rename_axis("card")
-    first = rig.client.ingest("kept-index", vectors, first_id=0, keep=frame.reset_index(drop=True))
+    first = rig.client.ingest("kept-index", vectors, keep=frame.reset_index(drop=True))
     with pytest.raises(errors.InputError, match="keeps amount, and this batch amount, card"):
-        rig.client.ingest("kept-index", vectors, first_id=0, keep=frame)
-    assert (
-        rig.client.ingest("kept-index", vectors, first_id=0, keep=frame.reset_index(drop=True)).folder
-        == first.folder
-    )
+        rig.client.ingest("kept-index", vectors, keep=frame)
+    assert rig.client.ingest("kept-index", vectors, keep=frame.reset_index(drop=True)).folder == first.folder

@@ -23,20 +23,19 @@ def written(vectors: np.ndarray, path):
     return path
 
 
-def test_rows_without_an_identity_are_refused_on_every_way_in(rig, tmp_path):
+def test_a_table_without_an_identity_is_refused_on_every_way_in(rig, tmp_path):
     parquet, matrix = (written(VECTORS, tmp_path / name) for name in ("a.parquet", "a.npy"))
     frame, with_ids = pd.DataFrame(VECTORS, columns=list("abcd")), rig.parquet(10, 1000, dim=4)
     frame.to_csv(csv := tmp_path / "a.csv", index=False)
     for arguments in (
         [parquet],
-        [matrix],
         [csv, "--vector-column=a,b,c,d"],
-        [with_ids, matrix],
+        [parquet, matrix],
         [with_ids, "--id-column=none"],
     ):
         refused = rig.kestrel("ingest", "none", *arguments, check=False)
         assert refused.returncode == InputError.exit_code and "--first-id" in refused.stderr
-    for points in VECTORS, VECTORS.tolist(), table(VECTORS), frame, pd.Series(list(VECTORS)), parquet, matrix:
+    for points in table(VECTORS), frame, pd.Series(list(VECTORS)), parquet:
         with pytest.raises(InputError, match="neither ids nor a key"):
             rig.client.ingest("none", points)
     assert "none" not in [dataset.name for dataset in rig.client.datasets()]
@@ -47,6 +46,16 @@ def test_so_is_a_row_whose_key_is_null(rig):
         rig.client.ingest(
             "null", table(VECTORS[:3]).append_column("card", [["a", None, "b"]]), id_column="card"
         )
+
+
+def test_the_ids_of_a_matrix_are_the_numbers_of_its_rows(rig, tmp_path):
+    first = rig.client.ingest("matrix", VECTORS)
+    for again in VECTORS.tolist(), written(VECTORS, tmp_path / "a.npy"):
+        assert rig.client.ingest("matrix", again).folder == first.folder
+    assert rig.client.run("matrix", "matrix", 3).report["digest"] == kestrel.knn(VECTORS, 3).report["digest"]
+    rig.kestrel("ingest", "matrix", written(-VECTORS, tmp_path / "b.npy"))
+    with pytest.raises(JobFailedError, match="only the numbers of its rows"):
+        rig.client.run("matrix", "matrices", 3, on_repeat="first")
 
 
 @pytest.mark.parametrize("first_id", [0, 5000])
@@ -69,9 +78,8 @@ def test_a_first_id_that_cannot_number_the_rows_is_refused(rig, points, first_id
 
 def test_a_corrected_feed_repeats_its_ids_and_so_counts_once_or_fails_the_job(rig):
     def ingest(vectors: np.ndarray, first_id: int) -> None:
-        rig.client.ingest(
-            "corrected", vectors, first_id=first_id, keep={"row": first_id + np.arange(len(vectors))}
-        )
+        rows = table(vectors).append_column("row", [first_id + np.arange(len(vectors))])
+        rig.client.ingest("corrected", rows, first_id=first_id, keep="row")
 
     corrected = VECTORS[:200].copy()
     corrected[100] += 1

@@ -28,7 +28,7 @@ def expected(vectors):
 
 @pytest.fixture(scope="module")
 def result(rig, vectors):
-    rig.client.ingest("cards", vectors, first_id=0)
+    rig.client.ingest("cards", vectors)
     return rig.client.run("cards", "scored", K, scores=True, regions=3)
 
 
@@ -81,7 +81,7 @@ def test_a_job_without_scores_says_so(rig, result):
 
 
 def test_a_lone_point_has_no_neighbours_in_any_reader(rig):
-    rig.client.ingest("lone", np.zeros((1, 2), np.float32), first_id=0)
+    rig.client.ingest("lone", np.zeros((1, 2), np.float32))
     result = rig.client.run("lone", "lone", scores=True)
     assert result.neighbors(0)[:3] == (0, [], [])
     assert result.outliers()["neighbors"].to_pylist() == [[]]
@@ -93,7 +93,7 @@ def test_an_old_export_does_not_answer_for_the_job_of_its_name(rig, tmp_path, mo
     def run(fraud: int) -> None:
         points = np.random.default_rng(0).random((500, 2), np.float32)
         points[fraud] = 100
-        rig.client.ingest(f"fraud-{fraud}", points, first_id=0)
+        rig.client.ingest(f"fraud-{fraud}", points)
         rig.client.run(f"fraud-{fraud}", "night", K, scores=True)
 
     def top(*source: str) -> tuple[str, str]:

@@ -156,7 +156,7 @@ def test_verify_runs_on_the_workers_and_catches_a_wrong_commit(rig, result):
 @pytest.mark.parametrize("where", [[], ["--here"]], ids=["on the workers", "here"])
 def test_verify_checks_the_digest_and_the_scores_of_a_commit(rig, result, where):
     job = f"scored{len(where)}"
-    rig.client.ingest("twins", np.random.default_rng(0).integers(12, size=(3000, 2)), first_id=0)
+    rig.client.ingest("twins", np.random.default_rng(0).integers(12, size=(3000, 2)))
     report = rig.client.run("twins", job, K + 15, regions=3, scores="scikit-learn").report
     assert "every score" in rig.kestrel("verify", job, *where).stdout
     for forged, message in (({"digest": "0" * 32}, "digest"), ({"scores": "combined"}, "the score of id")):

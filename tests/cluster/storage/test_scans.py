@@ -105,7 +105,7 @@ def test_picked_rows_keep_every_type(rig):
 def test_late_points_of_several_requests_get_exact_lists_among_ties(rig):
     random = np.random.default_rng(0)
     points, late = (random.integers(6, size=(rows, 3)).astype(np.float32) for rows in (9000, 2000))
-    rig.client.ingest("ties", points, first_id=0)
+    rig.client.ingest("ties", points)
     found = rig.client.run("ties", "ties", scores=True).score(late)
     assert found["neighbors"].to_pylist() == kestrel.knn(points, queries=late).neighbors.tolist()
 

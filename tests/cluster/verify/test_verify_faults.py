@@ -142,7 +142,7 @@ def test_an_outage_of_etcd_leaves_no_folder_of_verify_open(start_rig):
 def test_verify_keeps_to_the_memory_of_small_nodes(start_cluster):
     cluster = start_cluster(3, 3, "--memory=448MiB", "--cores=1")
     client = kestrel.connect(cluster.file)
-    client.ingest("cards", np.random.default_rng(0).random((5_000_000, 3), np.float32), first_id=0)
+    client.ingest("cards", np.random.default_rng(0).random((5_000_000, 3), np.float32))
     client.run("cards", "nightly", 10, scores=True)
     workers = {node["worker_pid"] for node in cluster.status()["nodes"]}
     assert "every score" in cluster.kestrel("verify", "nightly", "--rows=10", "--top=10").stdout
@@ -168,7 +168,7 @@ def test_rows_without_kept_values_are_caught_on_the_nodes_and_here(start_rig):
 
 def test_a_copy_that_is_damaged_past_its_footer_is_gone_round_unless_all_are(start_rig):
     rig = start_rig(2, **NO_MAINTENANCE)
-    rig.client.ingest("cards", np.random.default_rng(0).random((60_000, 3), np.float32), first_id=0)
+    rig.client.ingest("cards", np.random.default_rng(0).random((60_000, 3), np.float32))
     rig.client.run("cards", "nightly", 20, regions=1)
     folder = catalog.committed(rig.etcd, "nightly")[0].folder
     file = max(catalog.locate(rig.etcd, folder), key=lambda file: file.size)

@@ -117,9 +117,9 @@ class Batch(_Record):
     #: it is in the label, and so survives a restore. Empty in the records of earlier releases, until an adoption
     #: gives them a longer one.
     ordinal: tuple[int, ...] = ()
-    #: The id of its first row, if the user had its rows numbered from there. Earlier releases did not record it.
+    #: The id of its first row, if its rows are numbered from there. Earlier releases did not record it.
     first_id: int | None = None
-    #: True if an earlier release recorded that it is a matrix that was given no ids, and so has 0, 1, 2 and so on.
+    #: True if it is known to be a matrix that was given no ids, so that it has 0, 1, 2 and so on.
     has_default_ids: bool = False
 
     @property

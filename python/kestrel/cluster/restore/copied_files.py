@@ -9,6 +9,7 @@ import pyarrow.compute as pc
 import pyarrow.parquet as pq
 
 from kestrel.cluster.catalog.manifest import Batch
+from kestrel.cluster.restore import matrix_mark
 from kestrel.io.columns import fold
 from kestrel.io.kept import KEY_NAME, joinable
 from kestrel.io.kept_files import first_row_number
@@ -30,7 +31,8 @@ def as_ingested(folder: Path, batch: Batch) -> None:
     for path in sorted(set(folder.glob("*.parquet")) - set(kept_files)):
         rows = pq.ParquetFile(path).read().sort_by("id")
         if is_numbered is None:
-            is_numbered = batch.has_default_ids or rows["id"][0].as_py() == first_row_number(batch.digest)
+            is_undeclared = batch.has_default_ids and batch.first_id is None
+            is_numbered = is_undeclared or rows["id"][0].as_py() == first_row_number(batch.digest)
         if kept_files:
             kept = pa.concat_tables(_next_rows(pieces, waiting, len(rows))).sort_by("id")
             assert kept["id"].equals(rows["id"]), f"the kept columns of {batch.folder} are in another order"
@@ -42,8 +44,12 @@ def as_ingested(folder: Path, batch: Batch) -> None:
         if is_numbered:
             rows = rows.drop_columns("id")
             rows = rows.rename_columns({KEY_NAME: "id"}) if batch.key == KEY_NAME else rows
-        if batch.metric == "cosine":
-            rows = rows.replace_schema_metadata({_UNIT_VECTORS: "true"})
+        marks = {
+            matrix_mark.KEY: batch.has_default_ids and not is_numbered,
+            _UNIT_VECTORS: batch.metric == "cosine",
+        }
+        if any(marks.values()):
+            rows = rows.replace_schema_metadata({key: "true" for key, holds in marks.items() if holds})
         pq.write_table(rows if is_numbered else _with_ids_in(rows, batch.id_type), path)
     for path in kept_files:
         path.unlink()

@@ -1,4 +1,4 @@
-"""Batches as releases up to 99d274fb stored them when the input had neither ids nor a key."""
+"""Batches as releases up to 99d274fb stored them when a table had neither ids nor a key."""
 
 import numpy as np
 from kestrel.cluster.catalog import keys
@@ -19,10 +19,4 @@ def ingest_table(rig, dataset: str, table, **options):
         of_vectors = source.points.digest_under(0, np.zeros(len(table), np.uint64))
     batch = rig.client.ingest(dataset, table, first_id=first_row_number(digest), **options)
     rewrite(rig, dataset, batch.name, digest=digest, keyed_digest=f"{of_vectors:032x}")
-    return batch
-
-
-def ingest_matrix(rig, dataset: str, matrix, **options):
-    batch = rig.client.ingest(dataset, matrix, first_id=0, **options)
-    rewrite(rig, dataset, batch.name, has_default_ids=True)
     return batch
