@@ -39,6 +39,11 @@ wait for it to give up the old one, or it answers and has no data.
 **Two wrong guesses.** We first let the second voter join whenever at most one host was silent. The new model broke that on three hosts, in 4 stories of 1,500: the first restore's host is cut off
 before it has a second voter, the other two are restored, and one of them crosses over with an empty disk. We then asked for a third host as a witness, and in 1 story of 15,000 the witness had just been added.
 
+**A third was in the model.** A cold start waits for no retired host, and a restore on one was refused only if a better host was on. The pairs had held such a catalog. When they went,
+the model of restores was told that the operator never makes one. A tester then did: two drained spares were restored on after a true write-off, the members came back cut off from them, and both
+catalogs acknowledged. That restore is now refused (`cold_start.founders`), and the model's operator does all that the command allows. We did not demand two hosts that are not retired, which
+would leave no way to restore on the last spare and a drained one.
+
 **The model.** `tests/cluster/restore/test_write_offs_model.py` draws seeded stories of cuts, restarts, growth, unfinished moves, restores and forgetful disks. Chance alone was too weak: 4,000 stories caught
 only one of three weakened rules. So most stories now have one of four openings, and each weakened rule is caught within 200 seeds.
 
@@ -51,4 +56,5 @@ only one of three weakened rules. So most stories now have one of four openings,
 **What it gains.** No loss of hosts stops a catalog that has its quorum, so four hosts no longer need four racks. A command no longer asks the hosts anything, and a commit neither.
 
 **What is left.** A restore cannot ask about control hosts of which nothing that it reaches has heard. That takes an old file, an old backup, and only hosts that were off, or have forgotten, since the cluster grew.
+If only one host that is not retired took part in a restore, and its disk forgets that, the old members can start while the retired ones are out of reach.
 With three hosts, two forgetful disks can bring back an older catalog once the newer has lost its quorum.

@@ -8,7 +8,7 @@ functions of `kestrel.cluster.etcd.cold_start`. The model supplies the world aro
 - A catalog acknowledges whenever two of its voters run, which is the most that etcd and the nodes would allow.
 - The operator restores at any moment, on any host, and names in `--without` the hosts that are off.
   They are written off where that is needed, and yet may return at once from the first restore. During a second they stay off, as docs/recovery.md demands.
-- Spare hosts may be retired. The operator then restores only where two hosts that are not retired take part.
+- Spare hosts may be retired. Where a disk may be spoiled too, the operator restores only with two hosts that are not retired.
 - Logs all end at the same place: `test_quorum.py` varies those. States that differ only in names count as one.
 """
 
@@ -143,14 +143,15 @@ def events(world: World, restores: int, spoiled_disks: int) -> Iterator[tuple[st
             step(world.names, world.grown, me, host, ((me, reports[me]), *heard)) for heard in subsets
         } - {host}:
             yield "step", world.with_host(index, **after._asdict())
-        if world.latest < FOUNDED + restores and may_restore(me, reports, world.retired):
+        if world.latest < FOUNDED + restores and may_restore(me, reports, world, spoiled_disks):
             yield "restore", restore(world, index, reports)
 
 
-def may_restore(me: str, reports: dict[str, Report], retired: tuple) -> bool:
-    if not retired or len(reports) >= 4:
+def may_restore(me: str, reports: dict[str, Report], world: World, spoiled_disks: int) -> bool:
+    if not world.retired or len(world.names) - len(reports) < 2:
         return True
-    return len(reports.keys() - retired) >= 2 and not cold_start.better_founder(me, list(reports), retired)
+    has_witnesses = not spoiled_disks or len(reports.keys() - world.retired) >= 2
+    return has_witnesses and me in cold_start.founders(reports, world.retired)
 
 
 def restore(world: World, index: int, reports: dict[str, Report]) -> World:
@@ -224,7 +225,7 @@ def test_two_catalogs_never_both_acknowledge(hosts, restores, spoiled_disks):
     assert {world.acknowledged for world in worlds} == set(range(FOUNDED, FOUNDED + restores + 1))
 
 
-@pytest.mark.parametrize(("retired", "spoiled_disks"), [(1, 1), (2, 1)])
+@pytest.mark.parametrize(("retired", "spoiled_disks"), [(1, 0), (2, 0), (1, 1), (2, 1)])
 def test_a_cold_start_need_not_hear_from_retired_hosts(retired, spoiled_disks):
     story, worlds = explore(5, 1, spoiled_disks, retired)
     print(f"{len(worlds)} worlds")
@@ -232,8 +233,14 @@ def test_a_cold_start_need_not_hear_from_retired_hosts(retired, spoiled_disks):
 
 
 def test_the_model_finds_a_restore_on_a_retired_host(monkeypatch):
-    monkeypatch.setattr(cold_start, "better_founder", lambda *_: None)
+    monkeypatch.setattr(cold_start, "founders", lambda able, _: [*able])
     assert explore(hosts=5, restores=1, spoiled_disks=0, retired=1)[0]
+
+
+def test_the_model_finds_a_restore_on_retired_hosts_alone(monkeypatch):
+    rule = cold_start.founders
+    monkeypatch.setattr(cold_start, "founders", lambda able, retired: rule(able, retired) or [*able])
+    assert explore(hosts=5, restores=1, spoiled_disks=0, retired=2)[0]
 
 
 def test_the_model_finds_old_members_that_start_without_hearing_from_every_host(monkeypatch):

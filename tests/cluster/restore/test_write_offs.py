@@ -9,6 +9,7 @@ from kestrel.cluster.config import Config
 from kestrel.cluster.etcd import connect, write_offs
 from kestrel.cluster.etcd.disk import EtcdDisk, ask_hosts
 from kestrel.cluster.etcd.members import DESIRED_MEMBERS, members
+from kestrel.cluster.etcd.retirement import RetiredHosts
 from kestrel.errors import AccessDeniedError
 
 from tests.cluster.etcd.test_etcd_members import crash, kept_aside, start_hosts, wait_until_waiting
@@ -136,3 +137,20 @@ def test_a_lone_member_that_a_later_restore_may_have_left_out_gains_no_second(st
     cluster.kestrel("etcd", "write-off", *away)
     wait_for_nodes_on(cluster, OLD[:2])
     ingest(cluster, "after", 0)
+
+
+def test_no_word_allows_a_restore_on_retired_hosts_alone(start_cluster, tmp_path):
+    """Members that come back wait for neither, and would start the old catalog."""
+    cluster = start_and_back_up(start_cluster, 5, tmp_path)
+    for node in ("node3", "node4"):
+        cluster.kestrel("drain", node)
+    until(lambda: all(RetiredHosts(cluster.config, host).read() == NEW for host in NEW))
+    take_away(cluster, *OLD)
+    cluster.kestrel("etcd", "write-off", *OLD)
+    refused = cluster.kestrel("restore", tmp_path / "backup", "--name=host3", "--without", *OLD, check=False)
+    assert refused.returncode == 3 and "start one that is not drained" in refused.stderr, refused.stderr
+
+    start_hosts(cluster, "host0")  # With an empty disk.
+    until(lambda: ask_hosts(cluster.config, ["host0"]))
+    restore_without(cluster, tmp_path / "backup", "host0", OLD[1:])
+    cluster.kestrel("datasets")

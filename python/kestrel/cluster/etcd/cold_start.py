@@ -95,9 +95,12 @@ def successors(
     return sorted(able, key=earlier_in_rack.__getitem__)[:VOTERS]
 
 
-def better_founder(host: str, able: Sequence[str], retired: Collection[str]) -> str | None:
-    """Which of the `able` hosts to restore on instead, if `host` is retired: members that return would not ask it."""
-    return next((name for name in able if name not in retired), None) if host in retired else None
+def founders(able: Mapping[str, Report], retired: Collection[str]) -> list[str]:
+    """Those of the `able` hosts from which members that return would hear of a restore before they start.
+
+    They wait for a retired host only if it is a member too.
+    """
+    return [name for name in able if name not in retired] or [name for name in able if able[name].is_voter]
 
 
 def newest(reports: dict[str, Report]) -> Report:

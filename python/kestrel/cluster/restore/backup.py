@@ -34,7 +34,7 @@ from kestrel.cluster.etcd import (
 from kestrel.cluster.etcd import members as etcd_members
 from kestrel.cluster.etcd.cold_start import (
     Report,
-    better_founder,
+    founders,
     is_superseded,
     latest_generation,
     successors,
@@ -55,6 +55,7 @@ log = logging.getLogger(__name__)
 
 #: Of a transaction's 128.
 _READS_AT_ONCE = 100
+_NO_FOUNDER = "start one that is not drained, or all but one, with empty disks if need be, and restore there"
 _INTERRUPTED = (
     "the catalog was restored from a backup made while it ran; see `kestrel orphans`, or run it again"
 )
@@ -140,11 +141,10 @@ def restore(config: Config, host: str, source: Path, without: Sequence[str], ove
             raise ConflictError("etcd is working, and may be newer: pass --overwrite to go back all the same")
     off = [name for name in without if name not in reports]
     retired = {name for report in reports.values() for name in report.retired}
-    able = [name for name in reports if name not in without]
-    if len(off) >= write_offs.VOTERS_MIN and (other := better_founder(host, able, retired)):
-        raise InputError(
-            f"{host} is drained, so the hosts that are off would not wait for it: restore on {other}"
-        )
+    fit = founders({name: report for name, report in reports.items() if name not in without}, retired)
+    if len(off) >= write_offs.VOTERS_MIN and host not in fit:
+        remedy = f"restore on {fit[0]}" if fit else _NO_FOUNDER
+        raise InputError(f"{host} is drained, so the hosts that are off would not wait for it: {remedy}")
     latest = latest_generation(reports)
     racks = {each.name: each.rack for each in config.control_hosts if each.name not in retired - {host}}
     hosts = successors(reports, host, [each.name for each in config.control_hosts], without, racks, retired)
