@@ -217,3 +217,16 @@ def test_an_orphan_outlasts_notice_to_each_of_its_holders(start_rig, has_label):
         rig.cluster.up()
         rig.kestrel("orphans", "adopt", "--all")
         assert rig.client.run("cards", "night", 1).report["points"] == POINTS
+
+
+def test_a_node_that_has_yet_to_report_the_orphan_that_it_was_handed_is_not_drained(start_rig):
+    rig = start_rig(5, notice_seconds=3600, maintenance_seconds=3600, repair_after_seconds=3600)
+    rig.kestrel("backup", rig.folder / "backup")
+    ((name, holders),) = rig.listed(rig.client.ingest("cards", rig.points(POINTS)).folder).items()
+    rig.kestrel("restore", rig.folder / "backup", "--overwrite")
+    rig.until(lambda: not rig.etcd.list(keys.UNHEARD))
+    rig.kill(holders[0])
+    assert give_notice(rig, holders[1]).wait(PATIENCE_SECONDS)
+    (keeper,) = (node for node in rig.config.nodes.keys() - {*holders} if rig.path(node, name).exists())
+    refused = rig.kestrel("drain", keeper, check=False)
+    assert refused.returncode == 4 and "the orphan" in refused.stderr, refused.stderr

@@ -70,7 +70,7 @@ class CopyList:
 
         It is refused if the node has since given notice or been drained, as it may have listed its files already.
         """
-        self._append(holder.name, *self._relying_on([holder]))
+        self._append(holder.name, *relying_on(self.etcd, [holder]))
 
     def take_back(self, holder: Member) -> None:
         """Lists a copy that the node has found on its own disk. One that is leaving may, since it hands those over too."""
@@ -91,11 +91,7 @@ class CopyList:
         this copy in turn.
         """
         leaving = (*_without(self.copies.leaving, node), node)
-        self._swap(_without(self.copies.nodes, node), leaving, *self._relying_on(staying))
-
-    def _relying_on(self, holders: Collection[Member]) -> list[Clause]:
-        undrained = [Absent(keys.draining(holder.name)) for holder in holders]
-        return can_be_relied_on(self.etcd, holders) + undrained
+        self._swap(_without(self.copies.nodes, node), leaving, *relying_on(self.etcd, staying))
 
     def _append(self, node: str, *conditions: Clause) -> None:
         nodes = self.copies.nodes if node in self.copies.nodes else (*self.copies.nodes, node)
@@ -109,6 +105,11 @@ class CopyList:
         if not outcome.succeeded:
             raise Overtaken
         self.copies, self.revision = copies, outcome.revision
+
+
+def relying_on(etcd: Etcd, holders: Collection[Member]) -> list[Clause]:
+    """The condition that they `can_be_relied_on`, and that none of them is being drained."""
+    return can_be_relied_on(etcd, holders) + [Absent(keys.draining(holder.name)) for holder in holders]
 
 
 def meet_the_rule(etcd: Etcd, files: Collection[DurableFile]) -> list[Clause]:

@@ -2,7 +2,7 @@
 
 import contextlib
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 
 from kestrel.cluster import membership, topology
 from kestrel.cluster.catalog import catalog, keys, suspension
@@ -11,11 +11,11 @@ from kestrel.cluster.catalog.manifest import DurableFile
 from kestrel.cluster.config import Config
 from kestrel.cluster.copy_check import CopyCheck
 from kestrel.cluster.errors import Unknown
-from kestrel.cluster.etcd import Delete, Entry, Etcd, Get, Modified, Put, Unchanged, retirement
+from kestrel.cluster.etcd import Absent, Delete, Entry, Etcd, Get, Modified, Put, Unchanged, retirement
 from kestrel.cluster.membership import NODES_ASKED_AT_ONCE, present
 from kestrel.cluster.redundancy import Redundancy
 from kestrel.cluster.repair import health, inventory, notice
-from kestrel.cluster.restore import orphans
+from kestrel.cluster.restore import labels, orphans
 from kestrel.core.parallel import in_parallel
 from kestrel.errors import ConflictError, UnavailableError
 from kestrel.runtime.member import Member
@@ -71,7 +71,7 @@ def drain(config: Config, etcd: Etcd, node: str, progress: Callable[[int], None]
         for_holders.check(unproven + [each for each in short if members.keys().isdisjoint(each[2].nodes)])
         for_takers.check(short)
         if not (left := len(under_way) + len(short) + len(unproven)):
-            _check_no_orphans(etcd, node)
+            _check_no_orphans(etcd, node, _unreported_orphans(config, etcd, node))
             _wait_until_noted(config, etcd, config.node(node).host)
             return _check_not_undone(etcd, node, mark)
         progress(left)
@@ -176,7 +176,16 @@ def _check_not_undone(etcd: Etcd, node: str, mark: Entry) -> None:
         raise ConflictError(f"the drain of {node} was undone meanwhile; the same command begins it again")
 
 
-def _check_no_orphans(etcd: Etcd, node: str) -> None:
+def _unreported_orphans(config: Config, etcd: Etcd, node: str) -> list[str]:
+    """A host with notice may just have left an orphan's last copy on the node, which reports it only at its next pass."""
+    names = inventory.ask(config, {node} & membership.members(etcd).keys()).get(node) or {}
+    handed = [folder for folder in names if any(map(labels.is_from_writer, names[folder]))]
+    return [
+        each for each in handed if etcd.txn([*catalog.is_unclaimed(each), Absent(keys.known(each))]).succeeded
+    ]
+
+
+def _check_no_orphans(etcd: Etcd, node: str, unreported: Sequence[str] = ()) -> None:
     """Nothing moves an orphan, and only a node that is up says which it holds."""
     gets = [Get(keys.ORPHANS, True, keys_only=True), Get(membership.NODES + node), Get(keys.unheard(node))]
     shares, is_up, unheard = catalog.read(etcd, gets).reads
@@ -186,7 +195,7 @@ def _check_no_orphans(etcd: Etcd, node: str) -> None:
             f"or `kestrel orphans write-off {unheard[0].value}`"
         )
     held = [share.key.split("/")[1] for share in shares if share.key.endswith(f"/{node}")]
-    if folders := held if is_up else orphans.folders(etcd):
+    if folders := [*(held if is_up else orphans.folders(etcd)), *unreported]:
         raise ConflictError(
             f"{node} {'holds' if is_up else 'is down, and may hold'} the orphan {folders[0]}, which a drain "
             "cannot move: adopt or discard what `kestrel orphans` lists, and drain it again"

@@ -17,9 +17,8 @@ from pathlib import Path
 from typing import Any, NamedTuple
 
 from kestrel import _native
-from kestrel.cluster import membership
 from kestrel.cluster.catalog import keys
-from kestrel.cluster.catalog.copies import CopyList, Overtaken
+from kestrel.cluster.catalog.copies import CopyList, Overtaken, relying_on
 from kestrel.cluster.catalog.manifest import DurableFile, Manifest
 from kestrel.cluster.config import CATALOG_ID_FILE, Config, Node
 from kestrel.cluster.copy_check import ONE_COPY, CopyCheck, Verdict
@@ -114,7 +113,7 @@ class LastCopies:
         if shelf.unreadable:
             self._note_risk(shelf.unreadable)
         # Two hosts that have not yet heard of each other's notice must not both count on the other.
-        elif etcd.txn(membership.can_be_relied_on(etcd, {*self._keepers.values()})).succeeded:
+        elif etcd.txn(relying_on(etcd, {*self._keepers.values()})).succeeded:
             self.risk = ""
         else:
             self._note_risk([*self._keepers])
