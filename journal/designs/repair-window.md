@@ -30,6 +30,32 @@ is taken back or removed by its holder, as after a repair that died half way.
 | A rack has gone, and the best takers with it | While a member is silent, 16 more are pinged, and only watched nodes are takers. |
 | The leader of orphans' repair and of rescues is silent | Five *stewards*, from as many racks as there are, watch each other. The first that is not lost leads, and watches the holders of orphans. |
 
+## Measured
+
+All nodes shared four cores of a busy machine, with a lease of 60 s and 200,000 points. So the files are small, and the times show when copying begins, not how long a full disk takes.
+Each host was frozen whole, and the seconds count from then.
+
+| The silent host | Cluster | First copy | Last copy | All listed |
+|---|---|---|---|---|
+| An ordinary one | 8 hosts | 3.7 | 4.0 | 4.0 |
+| The coordinator's | 8 hosts | 3.2 | 3.4 | 3.4 |
+| etcd's leader, and the first steward | 8 hosts | 3.7 | 3.9 | 4.4 |
+| A rack of two, with three copies | 6 hosts of 2 nodes | 3.6 | 4.0 | 4.6 |
+| etcd's leader, four runs | 8 hosts with the leases, elections and periods of 4,000 | 3.1 to 3.3 | 3.3 to 3.9 | 3.6 to 6.0 |
+
+The last row is what copying before listing gains: up to 2.6 s. No cluster of more than 16 nodes was run.
+
+| Two silent losses among 16 hosts, this far apart | 17 s | 5 s | 4 s | 3 s |
+|---|---|---|---|---|
+| Repaired after, before | 60 s | | | |
+| Repaired after, now | 3.2 s | 3.6 s | 3.8 s | During the second loss |
+| Shards lost, now | 0 | 0 | 0 | 0 |
+
+These are single runs, and the last was luck: the next ping may be a second away, and three then take 3.3 s. Five seconds is the gap to rely on.
+
+A host that woke had its spares removed after 32 to 33 s, and every list was as before.
+A job of 2 million points on 12 nodes, which shared the four cores with three clusters of tests and took 242 s, raised no alarm and made no copy.
+
 ## Options that were weighed, and not built
 
 | Option | Why not |
