@@ -13,6 +13,7 @@ from kestrel.cluster.restore import copied_files
 from kestrel.cluster.restore.labels import batch_in
 from kestrel.cluster.restore.removals import Removals, was_removed
 
+from tests.cluster.catalog.stored import without_ids
 from tests.cluster.restore.test_across_a_restore import restore
 from tests.cluster.restore.test_replaced_catalog import wait_for_nodes_on
 
@@ -70,6 +71,7 @@ def restored(start_module_rig):
         orphans[name] = rig.client.ingest(
             name, table, batch="b", vector_column=list("abc"), keep=keep, metric="cosine", first_id=0
         ).folder
+    orphans["numbered"] = rig.client.ingest("numbered", angles, metric="cosine", first_id=5000).folder
     orphans["night"] = rig.client.run("cards", "night", 3).record.folder
     rig.until((rig.config.nodes["node0"].dir / "labels" / f"{orphans['night']}.sealed").exists)
     restore(rig)
@@ -131,6 +133,20 @@ def test_under_cosine_a_copy_that_was_ingested_is_not_counted_again_with_its_orp
         in rig.kestrel("orphans", "adopt", orphans[dataset], check=False).stderr
     )
     assert [batch.name for batch in rig.client.batches(dataset)] == ["copy"]
+
+
+def test_nor_is_an_orphan_whose_rows_a_batch_without_ids_has(restored):
+    rig, orphans = restored
+    rows = np.random.default_rng(0).standard_normal((3, 2000), np.float32)
+
+    def adopt_beside(features: np.ndarray):
+        table = pa.table(dict(zip("abc", features, strict=True)))
+        without_ids.ingest_table(rig, "numbered", table, batch="b", metric="cosine")
+        return rig.kestrel("orphans", "adopt", orphans["numbered"], check=False)
+
+    assert "cannot stand beside batch b" in adopt_beside(rows[:, ::-1]).stderr
+    rig.client.drop("numbered", "b")
+    assert adopt_beside(rows + 1).returncode == 0 and len(rig.client.batches("numbered")) == 2
 
 
 def test_a_node_that_returns_late_reports_no_drop_of_what_has_been_adopted_since(restored, tmp_path):

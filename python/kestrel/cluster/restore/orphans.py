@@ -199,26 +199,49 @@ def _candidate(config: Config, etcd: Etcd, batch: Batch, manifest: Manifest) -> 
         except StoreError as error:
             raise explain(f"cannot compare {folder} with the other batches", [error]) from None
 
-    def kept_files(other: Batch) -> Iterator[bytes]:
-        files = manifest.files if other is batch else _kept_files_on_disks(config, etcd, other)
-        return (fetch(other.folder, file) for file in files if not is_shard(file))
+    def contents(other: Batch, shards: bool = False) -> Iterator[bytes]:
+        files = manifest.files if other is batch else _files_on_disks(config, etcd, other, shards)
+        return (fetch(other.folder, file) for file in files if is_shard(file) == shards)
 
-    client, times = config.store_client(), StoredTimes(kept_files)
+    def has_rows_of(other: Batch) -> bool:
+        if batch.points != other.points or batch.lacks_ids == other.lacks_ids:
+            return False
+        bare, declared = (batch, other) if batch.lacks_ids else (other, batch)
+        return bare.keyed_digest == _digest_of_vectors(contents(declared, shards=True))
+
+    client = config.store_client()
     return admission.Candidate(
-        batch, by_position=True, checks_ids=not batch.is_of_earlier_release, times_fit=times.fit
+        batch,
+        by_position=True,
+        checks_ids=not batch.is_of_earlier_release,
+        has_rows_of=has_rows_of,
+        times_fit=StoredTimes(contents).fit,
     )
 
 
-def _kept_files_on_disks(config: Config, etcd: Etcd, batch: Batch) -> list[DurableFile]:
-    """Those of a live batch, with the nodes that have them now. Raises if a node that is down may have another."""
+def _digest_of_vectors(shards: Iterable[bytes]) -> str:
+    """The `keyed_digest` of a batch that `lacks_ids`, and has the vectors of these stored shards."""
+    import numpy as np
+    import pyarrow as pa
+    import pyarrow.parquet as pq
+
+    from kestrel.io.inputs import from_memory
+
+    tables = (pq.ParquetFile(pa.BufferReader(shard)).read(["vector"]) for shard in shards)
+    digests = (from_memory(table).digest_under(0, np.zeros(len(table), np.uint64)) for table in tables)
+    return f"{sum(digests) % 2**128:032x}"
+
+
+def _files_on_disks(config: Config, etcd: Etcd, batch: Batch, shards: bool) -> list[DurableFile]:
+    """A live batch's shards or kept files, with the nodes that have them now. Raises if one that is down may have more."""
     members, folder = membership.members(etcd), batch.folder
     held = _holders(config, members, folder, members)
-    listed = [file for file in catalog.locate(etcd, folder) if not is_shard(file)]
+    listed = [file for file in catalog.locate(etcd, folder) if is_shard(file) == shards]
     files = [file._replace(nodes=tuple(held[file.path(folder), file.checksum])) for file in listed]
     holders = (node for file in listed for node in file.nodes)
     if not all(file.nodes for file in files) and (down := _down(config, etcd, members, holders)):
         raise UnavailableError(
-            f"the kept times of batch {batch.name} must be read first, and may be on {down}, now down: {_START_OR_RETIRE}"
+            f"the {'vectors' if shards else 'kept times'} of batch {batch.name} must be read first, and may be on {down}, now down: {_START_OR_RETIRE}"
         )
     return [file for file in files if file.nodes]
 
