@@ -12,8 +12,8 @@ The check after that lost batches in two windows of a few seconds. A supervisor 
 
 **What did not work.** We first asked for a page, and one slow answer would have let the node leave. It now only connects, which the other's kernel answers. Always to wait out the notice would make every stop of a cluster take 25 s, against promise 75. The restored catalog's list of unheard nodes would not cover an outage of etcd.
 
-**Test.** `test_a_node_that_is_the_only_member_waits_for_one_that_is_joining` and the two tests after it in `tests/cluster/repair/test_last_copies.py`.
+**Test.** `test_a_node_that_is_the_only_member_waits_for_another` and the two tests after it in `tests/cluster/repair/test_last_copies.py`.
 
 **Cost.** The last host to be stopped uses all of its notice if another runs and cannot join, as with a failing disk. So does every host with files, in a cluster whose etcd never started.
 
-**What is left.** A SIGTERM that comes before `kestrel host` itself has loaded ends it at once, like a host that is off. A node that has crashed is not started again for the notice.
+**What was left.** A SIGTERM before `kestrel host` had loaded, and a node that had crashed. [One rule](../designs/when-a-host-leaves.md) has since replaced all of these guards.

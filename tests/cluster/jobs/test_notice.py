@@ -1,12 +1,12 @@
 """A host that gets SIGTERM, or is drained, hands over before it leaves."""
 
-import math
+import itertools
 import os
 import signal
-import time
+from dataclasses import replace
 
 import pytest
-from kestrel.cluster import membership
+from kestrel.cluster import membership, topology
 from kestrel.cluster.catalog import keys
 from kestrel.cluster.catalog.manifest import Manifest
 from kestrel.cluster.processes import ProcessRegistry
@@ -24,6 +24,17 @@ LAYOUTS = {"small regions": ("--regions=10",), "parts": ("--regions=5", "--parts
 def shared_rig(start_module_rig, points):
     rig = start_module_rig(5, **PATIENT)
     rig.kestrel("ingest", "cards", *points.files)
+    # As many hosts have come and gone before, which must change nothing.
+    recorded = topology.read(rig.etcd)
+    hosts = {f"gone-{name}": replace(host, name=f"gone-{name}") for name, host in recorded.hosts.items()}
+    nodes = {
+        f"gone-{name}": replace(node, name=f"gone-{name}", host=f"gone-{node.host}")
+        for name, node in recorded.nodes.items()
+    }
+    grown = replace(recorded, hosts={**recorded.hosts, **hosts}, nodes={**recorded.nodes, **nodes})
+    rig.etcd.put(topology.KEY, grown.encode())
+    # On crowded cores a job would rightly repeat the tasks of nodes that seem slow. Then a repeat would show nothing.
+    rig.arm("job.judge_speed", "always error")
     return rig
 
 
@@ -65,35 +76,22 @@ def run_until(rig, job: str, stage: str, *options: str):
 
 
 def report_of(rig, client, job: str, points) -> dict:
-    """The job must commit the right answer."""
+    """The job must commit the right answer, with no task done twice."""
     _, said = client.communicate(timeout=PATIENCE_SECONDS)
     assert client.returncode == 0, said
-    report = rig.client.result(job).report
+    report, ends = rig.client.result(job).report, {}
+    for span in sorted(report["timeline"], key=lambda span: span["end"]):
+        task = tuple(span["task"].values())
+        # A second attempt may begin while the first one's receipt is on its way, but not after its node has left.
+        assert span["start"] <= ends.get(task, span["start"]) or span["start"] < left_at(report), span
+        if span["ending"] == "done":
+            ends.setdefault(task, span["end"])
     assert report["digest"] == points.digest
     return report | {"said": said}
 
 
-def assert_no_task_is_repeated(report: dict) -> None:
-    """From the moment at which a node has handed over and left."""
-    left, ends, repeats = time_of(report, "handed over and left"), {}, []
-    assert left < math.inf, report["faults"]
-    for span in sorted(report["timeline"], key=lambda span: span["end"]):
-        end = ends.get(task := tuple(span["task"].values()), math.inf)
-        # A second attempt may begin while the first one's receipt is on its way, and is cancelled when that arrives.
-        is_overtaken = end >= left and span["ending"] == "cancelled"
-        if span["start"] > end and span["start"] >= left and not is_overtaken:
-            repeats.append(span)
-        if span["ending"] == "done":
-            ends.setdefault(task, span["end"])
-    if repeats and min(span["start"] for span in repeats) >= time_of(report, "is too slow to wait for"):
-        pytest.skip(f"the machine is so starved that a slow node's state was rebuilt: {report['faults']}")
-    assert not repeats, f"{repeats[0]} after {report['faults']}"
-
-
-def time_of(report: dict, what: str) -> float:
-    """Rounded down to a millisecond, since the times of spans are rounded."""
-    times = [math.floor(1000 * fault["time"]) / 1000 for fault in report["faults"] if fault["what"] == what]
-    return min(times, default=math.inf)
+def left_at(report: dict) -> float:
+    return min(fault["time"] for fault in report["faults"] if fault["what"] == "handed over and left")
 
 
 @pytest.mark.parametrize(
@@ -122,7 +120,6 @@ def test_a_host_that_has_handed_over_is_not_missed_by_the_running_job(rig, point
     report = report_of(rig, client, job, points)
     assert report["kinds"]["index"]["replicated_bytes"] > 0
     assert f"{node} handed over and left" in report["said"] and "lost" not in report["said"]
-    assert_no_task_is_repeated(report)
 
 
 def test_a_host_hands_over_its_last_copies(rig):
@@ -137,14 +134,13 @@ def test_a_host_hands_over_its_last_copies(rig):
 
 
 def give_notice(rig, *nodes: str) -> list:
-    """Returns their supervisors, once the nodes have had time to look for their last copies."""
+    """Returns their supervisors, once the catalog has their notice."""
     leaving = signal_hosts(rig, signal.SIGTERM, *(rig.config.nodes[node].host for node in nodes))
     rig.until(lambda: all(membership.members(rig.etcd)[node].notice_seconds for node in nodes))
-    time.sleep(2)
     return leaving
 
 
-def test_two_hosts_hand_over_a_result_that_commits_after_their_notice(rig):
+def test_no_result_is_committed_on_hosts_that_gave_notice_at_the_last_moment(rig):
     rig.arm("commit.after_last_look")
     rig.kestrel("run", "cards", "--job=late", "--regions=30", "--detach")
     held, folder = rig.caught("commit.after_last_look"), rig.etcd.get("jobs/late").value["folder"]
@@ -158,7 +154,8 @@ def test_two_hosts_hand_over_a_result_that_commits_after_their_notice(rig):
     held.unlink()
     assert have_ended(leaving)
     listed = rig.until(lambda: rig.listed(folder))
-    assert not [name for name, nodes in listed.items() if set(nodes) <= pair]
+    first_holders = Manifest.decode(rig.etcd.get(keys.manifest(folder)).value).files
+    assert listed and not [file for file in first_holders if pair.intersection(file.nodes)]
 
 
 def test_no_batch_is_acknowledged_on_a_host_that_gave_notice_during_its_ingest(rig):
@@ -179,6 +176,31 @@ def test_no_batch_is_acknowledged_on_a_host_that_gave_notice_during_its_ingest(r
     commit.unlink()
     assert have_ended(leaving) and client.returncode == 0
     assert not [file for file in Manifest.decode(manifest.value).files if node in file.nodes]
+
+
+def test_notice_to_all_hosts_fails_no_commit_and_only_an_interrupt_ends_them(rig, points):
+    """No host stays, so the commit must wait. It may not use up the job's turns."""
+    # A host without stored files would have no reason to stay.
+    batches = (rig.client.ingest(f"more{number}", rig.points(5500)) for number in itertools.count())
+    while set().union(*rig.listed("batch").values()) != rig.config.nodes.keys():
+        next(batches)
+    rig.arm("commit.after_last_look")
+    rig.kestrel("run", "cards", "--job=last", "--detach", *points.options)
+    held, leader = rig.caught("commit.after_last_look"), rig.etcd.get("coordinator").value["node"]
+    log = ProcessRegistry(rig.config, rig.config.nodes[leader].host).log_path(f"{leader}.worker")
+    # Ahead of the signals, so that no host finds another that has yet to hear of its own.
+    for node in rig.config.nodes:
+        rig.etcd.put(membership.DRAINING + node, {})
+    leaving = give_notice(rig, *rig.config.nodes)
+    for node in rig.config.nodes:
+        rig.etcd.delete(membership.DRAINING + node)
+    held.unlink()
+    rig.until(lambda: "job last: the commit was refused" in log.read_text())
+    assert not rig.etcd.get(keys.result("last"))
+    assert have_ended(signal_hosts(rig, signal.SIGINT, *rig.config.hosts)) and have_ended(leaving)
+    rig.cluster.up()
+    rig.kestrel("run", "cards", "--job=last", *points.options)
+    assert rig.client.result("last").report["digest"] == points.digest
 
 
 def test_a_stop_of_all_hosts_waits_for_no_job(rig, points):
