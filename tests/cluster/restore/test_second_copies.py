@@ -9,8 +9,6 @@ import pyarrow.parquet as pq
 import pytest
 from kestrel import errors
 from kestrel.cluster.catalog import keys, pins
-from kestrel.cluster.restore import copied_files
-from kestrel.cluster.restore.labels import batch_in
 from kestrel.cluster.restore.removals import Removals, was_removed
 
 from tests.cluster.catalog.stored import without_ids
@@ -62,7 +60,7 @@ def restored(start_module_rig):
         rig.client.drop(dataset, "b")
     orphans = {name: rig.client.ingest(name, rows, batch="b", keep="card").folder for name in revived}
     orphans["cards"] = rig.client.ingest("cards", rig.points(100), batch="b").folder
-    orphans["matrix"] = rig.client.ingest("matrix", np.eye(20, dtype=np.float32), first_id=0).folder
+    orphans["matrix"] = rig.client.ingest("matrix", np.eye(20, dtype=np.float32)).folder
     angles = pa.table(
         dict(zip("abc", np.random.default_rng(0).standard_normal((3, 2000), np.float32), strict=True))
     )
@@ -111,14 +109,13 @@ def test_an_adopted_result_holds_its_batch_through_a_remake(restored):
     rig.until(lambda: orphans["cards"] not in rig.folders_on_disks())
 
 
-def test_the_copy_of_a_matrix_that_was_given_no_ids_has_none(restored, tmp_path):
+def test_the_ids_in_the_copy_of_a_matrix_are_still_only_the_numbers_of_its_rows(restored, tmp_path):
     rig, orphans = restored
-    label = rig.etcd.get(keys.label(orphans["matrix"])).value
-    stored = replace(batch_in(label)[1], has_default_ids=True, first_id=None)
-    rig.kestrel("orphans", "copy", orphans["matrix"], copy := tmp_path / "copy")
-    copied_files.as_ingested(copy, stored)
-    with pytest.raises(errors.InputError, match="neither ids nor a key"):
-        rig.client.ingest("matrices", copy)
+    rig.kestrel("orphans", "copy", orphans["matrix"], tmp_path / "copy")
+    rig.client.ingest("matrices", 2 * np.eye(20, dtype=np.float32))
+    rig.kestrel("ingest", "matrices", tmp_path / "copy")
+    with pytest.raises(errors.JobFailedError, match="only the numbers of its rows"):
+        rig.client.run("matrices", "matrices", 3, on_repeat="first")
 
 
 @pytest.mark.parametrize("dataset", ["angles", "kept-angles"])

@@ -53,7 +53,7 @@ def test_the_ids_of_a_matrix_are_the_numbers_of_its_rows(rig, tmp_path):
     for again in VECTORS.tolist(), written(VECTORS, tmp_path / "a.npy"):
         assert rig.client.ingest("matrix", again).folder == first.folder
     assert rig.client.run("matrix", "matrix", 3).report["digest"] == kestrel.knn(VECTORS, 3).report["digest"]
-    rig.kestrel("ingest", "matrix", written(-VECTORS, tmp_path / "b.npy"))
+    rig.kestrel("ingest", "matrix", rig.parquet(10, 1000, dim=4), written(-VECTORS, tmp_path / "b.npy"))
     with pytest.raises(JobFailedError, match="only the numbers of its rows"):
         rig.client.run("matrix", "matrices", 3, on_repeat="first")
 

@@ -1,9 +1,13 @@
-"""On a cluster a row's identity is declared: by its id, its key or a first id. See journal/designs/declared-identity.md."""
+"""On a cluster a row's identity is declared: by its id, its key, a first id, or its place in a matrix.
+
+See journal/designs/declared-identity.md.
+"""
 
 from functools import cache
 
 from kestrel.cluster.catalog.admission import HasRowsOf
 from kestrel.cluster.catalog.manifest import Batch
+from kestrel.cluster.restore import matrix_mark
 from kestrel.core.parallel import in_parallel
 from kestrel.core.result_format import ENGINE_ID_TYPE
 from kestrel.errors import InputError
@@ -19,13 +23,22 @@ def has_key(source: Source) -> bool:
     return bool(source.kept and source.kept.key)
 
 
-def first_id_of(source: Source, first_id: int | None) -> int | None:
-    """`first_id`, if that is all that identifies some of the rows. Raises `InputError` if nothing does."""
+def has_row_numbers(source: Source) -> bool:
+    """Whether it has rows of a matrix without ids, or is the copy of such a batch."""
+    files = [] if source.matrix else source.points.files()
+    return _has_matrix(source) or any(matrix_mark.is_marked(path) for path, _ in files[:1])
+
+
+def _has_matrix(source: Source) -> bool:
     heads = () if source.matrix else (store.head(path) for path, _ in source.points.files())
-    has_matrix = source.has_default_ids or any(head and listing.matrix_suffix(head) for head in heads)
-    if not has_matrix and (
-        has_key(source) or not (source.is_numbered or source.points.is_numbered and first_id)
-    ):
+    return source.has_default_ids or any(head and listing.matrix_suffix(head) for head in heads)
+
+
+def first_id_of(source: Source, first_id: int | None) -> int | None:
+    """The id of its first row, if some rows have only their numbers. Raises `InputError` if nothing identifies them."""
+    if not source.is_numbered and _has_matrix(source):
+        return first_id or 0
+    if has_key(source) or not (source.is_numbered or source.points.is_numbered and first_id):
         if source.matrix and first_id is not None:
             raise InputError("first_id numbers rows, but these have ids or a key; leave it out")
         return None
@@ -33,7 +46,7 @@ def first_id_of(source: Source, first_id: int | None) -> int | None:
         raise InputError(
             "these rows have neither ids nor a key, so a cluster could not tell them from rows that it has; "
             "name a column of either with --id-column, or number the rows with --first-id "
-            "(in Python: `id_column`, `ids` or `first_id`). Give new rows ids that the dataset lacks, "
+            "(in Python: `id_column` or `first_id`). Give new rows ids that the dataset lacks, "
             "and rows that are sent again the ids that they had"
         )
     return first_id

@@ -15,7 +15,7 @@ from kestrel.cluster.catalog.stored_times import StoredTimes
 from kestrel.cluster.config import Config
 from kestrel.cluster.errors import Unknown
 from kestrel.cluster.etcd import Etcd, Session
-from kestrel.cluster.restore import labels, matrix_mark
+from kestrel.cluster.restore import labels
 from kestrel.cluster.restore.removals import was_removed
 from kestrel.cluster.storage import identity
 from kestrel.cluster.storage.confirmation import Original, confirm_copies
@@ -80,7 +80,7 @@ def ingest(
     if name is not None:
         datasets.check_name("batch", name)
     refuse_unused_option(source)
-    first_id = identity.first_id_of(source, (first_id or 0) if source.has_default_ids else first_id)
+    first_id = identity.first_id_of(source, first_id)
     takers(etcd)
     offer = None
     with contextlib.ExitStack() as stack:
@@ -216,14 +216,13 @@ def _validated(
         digest = kept_files.numbered_digest(source.points, first)
     kept = stack.enter_context(kept_files.spooled(source.kept, id_offset))
     identity.refuse_null_keys(kept)
-    is_copy = not source.matrix and any(matrix_mark.is_marked(path) for path, _ in source.points.files()[:1])
     batch = replace(
         _outline(source),
         name=name or datasets.default_name(digest),
         digest=digest,
         keyed_digest=kept_files.keyed_digest(source.points, kept),
         first_id=first_id,
-        has_default_ids=not first_id and (source.has_default_ids or is_copy),
+        has_default_ids=not first_id and identity.has_row_numbers(source),
         feed_stamp=feed_stamp,
     )
     source.points.check_unchanged()
