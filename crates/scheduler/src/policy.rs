@@ -244,6 +244,9 @@ pub const NODES_PER_SLOW_NODE: usize = 5;
 /// A worker is starved if it gets less than this share of the usual CPU. Measured; see
 /// `journal/designs/scheduling.md`.
 pub const STARVED_SHARE: f64 = 0.35;
+/// A node that is this many times slower than usual, for [`ABSENCE_PATIENCE_SECONDS`], may have the room that is kept for
+/// a loss. Chosen; see `journal/bugs/slow-node-spent-the-room-for-a-loss.md`.
+pub const CRIPPLED_SLOWDOWN: f64 = 4.0;
 /// A node with a large region is slow only once it has been starved for this share of the job's time. Chosen, to outlast
 /// the dips of up to 17 s that healthy machines had in a job forecast at 275 s; see `journal/designs/scouts.md`.
 pub const DIP_SHARE: f64 = 0.08;

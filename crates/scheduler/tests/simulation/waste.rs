@@ -133,6 +133,37 @@ fn getting_round_a_node_that_lags_leaves_the_room_for_a_lost_host() {
     assert!(overruns.is_empty(), "{overruns:#?}");
 }
 
+/// On six hosts the limit has room for one loss and little more.
+#[test]
+fn a_node_that_stays_at_a_tenth_of_its_speed_may_have_the_room_for_a_loss() {
+    let mut undivided = Model::clustered(6, 6);
+    undivided.hardness = 20.0;
+    for model in [connected(6, Some(2.0)), undivided] {
+        let calm = run(&model, &[]);
+        let report = run(&model, &[Fault { start: 0.1 * calm.seconds, ..forever(Trouble::Slow, 1) }]);
+        let slowdown = report.seconds / calm.seconds;
+        assert!(slowdown < 2.0 && report.replication <= 2.0, "{slowdown} at {}", report.replication);
+    }
+}
+
+/// Its dips are as deep, and cost far more than 20 s in all, but it recovers from each.
+#[test]
+fn a_node_that_stutters_throughout_a_job_leaves_the_room_for_a_lost_host() {
+    let model = connected(6, Some(2.0));
+    let first_dip = 0.1 * run(&model, &[]).seconds;
+    let after_loss = |(dip, period): (f64, f64)| {
+        let starts = (0..100).map(|turn| first_dip + period * f64::from(turn));
+        let dips = starts.map(|start| Fault { trouble: Trouble::Slow, node: 1, start, end: start + dip });
+        let mut faults = Vec::from_iter(dips);
+        let (_, start, node, _) = moments(&model, &run(&model, &faults)).pop().unwrap();
+        faults.push(Fault { start, ..forever(Trouble::Destroy, node) });
+        run(&model, &faults).replication
+    };
+    let dips = [(2.0, 3.0), (5.0, 8.0), (10.0, 15.0), (18.0, 30.0)];
+    let replications: Vec<_> = dips.into_par_iter().map(after_loss).collect();
+    assert!(replications.iter().all(|replication| *replication <= 2.0), "{replications:?}");
+}
+
 /// Each of the two regions is in a rack of its own, so the loss of a rack may repeat half of the job's bytes.
 #[test]
 fn a_late_task_gets_a_duplicate_only_beside_the_room_for_a_lost_rack() {
