@@ -17,6 +17,12 @@ def sandbox(request, tmp_path_factory):
 
 
 @pytest.fixture
+def no_verdicts_on_speed(sandbox):
+    with sandbox.ignoring_speed():
+        yield
+
+
+@pytest.fixture
 def s3(tmp_path, monkeypatch):
     """An S3 server on loopback, which this process and its children are set up to use."""
     server = S3Server(tmp_path / "s3")

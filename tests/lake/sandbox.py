@@ -294,12 +294,22 @@ class Sandbox(contextlib.ExitStack):
         (self.folder / "armed").write_text("always hold")
         (self.folder / "armed").rename(self.failpoints / failpoint)
 
+    @contextlib.contextmanager
+    def ignoring_speed(self):
+        """Jobs take no node for slow and no task for late, so that neither a hold nor a crowded core repeats a task."""
+        (self.folder / "armed").write_text("always error")
+        armed = (self.folder / "armed").rename(self.failpoints / "job.judge_speed")
+        try:
+            yield
+        finally:
+            armed.unlink()
+
     def wait_until_held(self, failpoint: str, others: tuple[Path, ...] = ()) -> Path:
         """Waits for a process, beside the `others`, to be held there. Removing the file returned lets it go on."""
         return wait_for(failpoint, lambda: set(self.failpoints.glob(f"{failpoint}.*")) - set(others)).pop()
 
     def release(self) -> None:
-        while paths := list(self.failpoints.iterdir()):
+        while paths := [path for path in self.failpoints.iterdir() if path.name != "job.judge_speed"]:
             for path in paths:
                 path.unlink(missing_ok=True)
 

@@ -6,6 +6,7 @@ from collections import Counter
 
 import kestrel
 import numpy as np
+import pytest
 
 from tests.files import find_files
 
@@ -25,6 +26,7 @@ def scratch_files(node, pattern: str) -> list:
     return [path for folder in node.scratch() for path in find_files(folder, f"*/files/*/{pattern}")]
 
 
+@pytest.mark.usefixtures("no_verdicts_on_speed")
 def test_nodes_that_are_drained_in_turn_cost_no_task(sandbox, tmp_path):
     np.save(tmp_path / "in.npy", np.random.default_rng(0).standard_normal((20_000, 6), np.float32))
     options = "--ray=auto", "--workers=3", "--regions=6", "--max-replication=100", "--k=5"
@@ -43,10 +45,8 @@ def test_nodes_that_are_drained_in_turn_cost_no_task(sandbox, tmp_path):
     sandbox.release()
     finish(driver)
     report = json.loads((tmp_path / "out/_report.json").read_text())
-    # Before the first match, and so before any drain, a late task may rightly have got a second attempt.
-    calm_until = min(span["start"] for span in report["timeline"] if span["task"]["stage"] == "match")
     spans = [span for span in report["timeline"] if span["ending"] == "done"]
     runs = Counter(tuple(span["task"].values()) for span in spans)
-    assert not [each for each in spans if each["start"] >= calm_until and runs[*each["task"].values()] > 1]
+    assert not [each for each in spans if runs[*each["task"].values()] > 1]
     assert sum(fault["what"] == "handed over and left" for fault in report["faults"]) == 2
     assert report["digest"] == kestrel.knn(tmp_path / "in.npy", 5).report["digest"]

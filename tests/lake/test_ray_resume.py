@@ -51,6 +51,7 @@ def exact_report(folder, points=POINTS, k: int = 20) -> dict:
     return report
 
 
+@pytest.mark.usefixtures("no_verdicts_on_speed")
 def test_each_driver_goes_on_where_the_last_was_killed(sandbox, job, tmp_path):
     moments = ("task.route.end", "task.balance.start", "task.finish.start", "upload.before")
     workers = [kill_driver_at(sandbox, moment, *job) for moment in moments]

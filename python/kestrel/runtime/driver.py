@@ -105,6 +105,10 @@ class Driver:
         self._store = detector.store.impatient(timeout=_OPERATION_SECONDS)
         self._zero = time.monotonic() - seconds_before
         self._poll_seconds = max(_POLL_SECONDS, setup["spec"]["workers"] / _POLLS_PER_SECOND_MAX)
+        try:
+            _native.failpoint("job.judge_speed")
+        except OSError:
+            setup = setup | {"ignores_speed": True}
         self.schedule = _native.Schedule(
             json.dumps(setup | {"poll_seconds": self._poll_seconds}), seconds_before
         )

@@ -27,6 +27,8 @@ WORDS = [f"--{name}={value}" for name, value in OPTIONS.items()]
 @pytest.fixture(scope="module")
 def shared_rig(start_module_rig):
     rig = start_module_rig(3, stall_seconds=8)
+    # Otherwise a hold or a crowded core may rightly repeat the very tasks whose files were to be kept.
+    rig.arm("job.judge_speed", "always error")
     rig.client.ingest("cloud", cloud(40_000), first_id=0)
     rig.client.ingest("small", rig.points(300))
     rig.calm = rig.client.run("cloud", "calm", **OPTIONS).report
@@ -43,7 +45,8 @@ def rig(shared_rig):
 
 def release(rig) -> None:
     for file in sorted((rig.folder / "failpoints").iterdir()):
-        file.unlink(missing_ok=True)
+        if file.name != "job.judge_speed":
+            file.unlink(missing_ok=True)
 
 
 def held_at(rig, job: str, stage: str, *words: str, dataset: str = "cloud") -> str:

@@ -58,7 +58,8 @@ def test_idle_nodes_steal_parts_and_their_copies_count_as_replication(run):
     assert index["replicated_bytes"] == index["copied_bytes"] > 0
 
 
-def test_scouts_need_no_index_and_their_copies_and_leads_count_as_replication(run):
+def test_scouts_need_no_index_and_their_copies_and_leads_count_as_replication(run, failpoints):
+    failpoints.arm("job.judge_speed", "always error")  # Or a region may rightly leave a starved owner.
     report = run("scouted")
     kinds = report["kinds"]
     assert nodes_that_ran(report, "scout-search") - nodes_that_ran(report, "index")
@@ -90,6 +91,7 @@ def test_a_node_that_dies_after_thefts_with_whole_copies_costs_only_time(run, fa
 
 
 def test_regions_of_several_segments_stay_on_their_owners_and_survive_a_kill(run, failpoints):
+    failpoints.arm("job.judge_speed", "always error")  # Or a region may rightly leave a starved owner.
     failpoints.arm("task.measure.end", "crash")
     report = run("segments", layout=("--segments=3", "--parts=1"))
     assert report["faults"] and report["plan"]["chosen"]["segments"] == 3

@@ -124,10 +124,6 @@ class Execution:
             "barren_turns": job.barren_turns,
             "earlier_runs": job.earlier_runs,
         }
-        try:
-            _native.failpoint("job.judge_speed")
-        except OSError:
-            setup["ignores_speed"] = True
 
         def record(spec: dict) -> bool:
             nonlocal job
