@@ -8,6 +8,7 @@ there is a new one.
 import contextlib
 import re
 import socket
+import struct
 import threading
 import time
 from collections.abc import Iterable
@@ -18,6 +19,8 @@ _WAIT_SECONDS = 12.0
 _STRAGGLER_SECONDS = 2.0
 #: How long after one lookup began the next one may.
 _FRESH_SECONDS = 5.0
+#: How long a port has to accept a connection or refuse it.
+_CONNECT_SECONDS = 0.2
 
 
 class _Name:
@@ -66,3 +69,17 @@ def last_addresses(names: Iterable[str]) -> list[str | None]:
 def last_address(name: str) -> str | None:
     """The IPv4 address that `name` was last seen to have, or None if it never had one. A number stands for itself."""
     return last_addresses([name])[0]
+
+
+def is_listening(address: str, port: int) -> bool | None:
+    """True if something listens, False if nothing does, None if there is no telling."""
+    if not (ip := last_address(address)):
+        return None
+    try:
+        with socket.create_connection((ip, port), timeout=_CONNECT_SECONDS) as connection:
+            connection.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
+    except ConnectionRefusedError:
+        return False
+    except OSError:
+        return None
+    return True

@@ -137,6 +137,8 @@ class Driver:
         self.departures = 0
         #: Set this if another driver will go on with the job, and with the attempts that are running.
         self.has_successor = False
+        #: Called before the first step, and before the schedule hears that a node is down. It may wait.
+        self.before_recovery: Callable[[], None] = lambda: None
         #: The CPU time of each attempt whose receipt was inherited.
         self._inherited_cpu: dict[int, float] = {}
 
@@ -221,6 +223,8 @@ class Driver:
         old, new = self._live_nodes, self._detector.live_nodes()
         if new is old:
             return []
+        if not old or old.keys() - new.keys():
+            self.before_recovery()
         self._live_nodes = new
         self._list_newcomers([live.member for live in new.values()])
         events = [{"down": name} for name in old.keys() - new.keys()]

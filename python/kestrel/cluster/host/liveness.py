@@ -7,14 +7,12 @@ so it ends no lease, and only starts repair (`repair/watch.py`).
 from __future__ import annotations
 
 import logging
-import socket
-import struct
 
 from kestrel.cluster.config import Host, Node
 from kestrel.cluster.context import Context
 from kestrel.cluster.etcd import Entry, Get
 from kestrel.cluster.membership import FAILING, HEAD_KEY, NODES, WORKERS
-from kestrel.cluster.names import last_address
+from kestrel.cluster.names import is_listening
 from kestrel.cluster.processes import ProcessRegistry
 
 log = logging.getLogger(__name__)
@@ -22,20 +20,6 @@ log = logging.getLogger(__name__)
 PERIOD_SECONDS = 0.2
 #: Dead nodes that the watch steps over to reach a live one: more than most hosts run.
 REACH = 16
-
-
-def _is_listening(address: str, port: int) -> bool | None:
-    """True if something listens, False if nothing does, None if there is no telling."""
-    if not (ip := last_address(address)):
-        return None
-    try:
-        with socket.create_connection((ip, port), timeout=PERIOD_SECONDS) as connection:
-            connection.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
-    except ConnectionRefusedError:
-        return False
-    except OSError:
-        return None
-    return True
 
 
 class LivenessProbe:
@@ -60,7 +44,7 @@ class LivenessProbe:
             return
         nodes, place = list(recorded.nodes.values()), list(recorded.nodes).index(me)
         for node in (nodes[place + 1 :] + nodes[:place])[:REACH]:
-            if _is_listening(node.address, node.port) is not False:
+            if is_listening(node.address, node.port) is not False:
                 self._revoked_nodes.discard(node.name)
                 return
             if node.name not in self._revoked_nodes:
@@ -85,9 +69,9 @@ class LivenessProbe:
         keys = [Get(NODES + node.name), Get(WORKERS + node.name), Get(FAILING + node.name), Get(HEAD_KEY)]
         member, worker, failing, head = self._etcd.txn(then=keys, fast=True).reads
         dead: list[Entry] = []
-        if _is_listening(node.address, node.port) is False:
+        if is_listening(node.address, node.port) is False:
             dead += member + worker + failing
-        if head and head[0].value["host"] == host.name and _is_listening(host.address, host.port) is False:
+        if head and head[0].value["host"] == host.name and is_listening(host.address, host.port) is False:
             dead += head
         for entry in dead:
             log.info("%s is gone", entry.key)

@@ -102,6 +102,7 @@ class Execution:
             job = replace(job, state=records.RUNNING, started=time.time(), spec=spec)
         elif is_takeover and not self._has_new_priority(job):
             job = job.after_lost_turn(records.history(self._etcd, job.id))
+        head_host = staffing.head_host(self._context)
         # Writing the record, even unchanged, shuts out every earlier turn.
         taken = self._etcd.txn(self._guards(job), [job.put(), Get(records.PROGRESS + job.id)])
         if not taken.succeeded:
@@ -135,6 +136,7 @@ class Execution:
             return outcome.succeeded
 
         driver = Driver(self._detector, setup, seconds, self._and_too_small(excluded, job.spec), record)
+        driver.before_recovery = partial(staffing.wait_for_new_head, head_host, lambda: is_over(job))
         if not is_new and not self._take_over(driver, job, earlier, is_resumed, wait):
             driver.close()
             # This release's tasks might misread those files.

@@ -9,11 +9,12 @@ from functools import partial
 from typing import Any
 
 from kestrel import _native
-from kestrel.cluster.config import Config
+from kestrel.cluster.config import Config, Host
 from kestrel.cluster.context import Context
 from kestrel.cluster.etcd import Entry, Get
 from kestrel.cluster.etcd.members import DESIRED_MEMBERS
 from kestrel.cluster.membership import HEAD_KEY, NODES
+from kestrel.cluster.names import is_listening
 from kestrel.runtime.failure_detector import FailureDetector, LiveNode
 
 log = logging.getLogger(__name__)
@@ -32,6 +33,8 @@ _REJOIN_SECONDS = 5.0
 #: If it waits for the disks that hold its work, it does so until none has returned for this long.
 _RETURN_LULL_SECONDS = 20.0
 _PING_SECONDS = 1.0
+#: A head whose host is gone is replaced within a second, or once etcd has a leader again.
+_HEAD_SECONDS_MAX = 10.0
 
 
 def wait_for_workers(detector: FailureDetector, period_scale: float, is_over: Callable[[], bool]) -> None:
@@ -62,6 +65,21 @@ def wait_for_rejoining(detector: FailureDetector, workers: int) -> None:
         if 3 * sum(live.actor is not None for live in detector.live_nodes().values()) >= 2 * workers:
             return
         time.sleep(0.01)
+
+
+def head_host(context: Context) -> Host | None:
+    """The host of Ray's head, with which this worker and all the others will end."""
+    head = context.etcd.get(HEAD_KEY, fast=True)
+    return context.membership.topology().hosts.get(head.value["host"]) if head else None
+
+
+def wait_for_new_head(host: Host | None, is_over: Callable[[], bool]) -> None:
+    """Returns at once unless that host is provably gone. Work that began now would be cut off as it fetched its inputs."""
+    if host and is_listening(host.address, host.port) is False:
+        log.warning("beginning no task, since %s is gone with Ray's head", host.name)
+        deadline = time.monotonic() + _HEAD_SECONDS_MAX
+        while not is_over() and time.monotonic() < deadline and not is_listening(host.address, host.port):
+            time.sleep(0.1)
 
 
 def may_hold_work(nodes: Collection[str], progress: Mapping[str, Any]) -> set[str]:
