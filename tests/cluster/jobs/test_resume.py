@@ -29,7 +29,7 @@ def shared_rig(start_module_rig):
     rig = start_module_rig(3, stall_seconds=8)
     # Otherwise a hold or a crowded core may rightly repeat the very tasks whose files were to be kept.
     rig.arm("job.judge_speed", "always error")
-    rig.client.ingest("cloud", cloud(40_000), first_id=0)
+    rig.client.ingest("cloud", cloud(40_000))
     rig.client.ingest("small", rig.points(300))
     rig.calm = rig.client.run("cloud", "calm", **OPTIONS).report
     return rig
@@ -98,7 +98,7 @@ def test_a_job_that_is_cancelled_again_and_again_goes_on_under_one_plan_and_one_
 
 
 def test_tasks_that_are_cancelled_as_they_compute_do_not_fetch_their_points_again(rig):
-    rig.client.ingest("hard", np.random.default_rng(1).standard_normal((60_000, 48), np.float32), first_id=0)
+    rig.client.ingest("hard", np.random.default_rng(1).standard_normal((60_000, 48), np.float32))
     rig.arm("task.home.computed", "always hold")
     rig.kestrel("run", "hard", "--job=cut", "--detach", "--regions=3", "--parts=1", "--segments=1")
     folder = records.find(rig.etcd, "cut").folder
@@ -300,7 +300,7 @@ def test_a_job_that_resumes_does_not_wait_for_nodes_that_were_retired_before_it(
         rig.kestrel("drain", node)
         if not are_still_on:
             rig.kill(node)
-    rig.client.ingest("cloud", cloud(40_000), first_id=0)
+    rig.client.ingest("cloud", cloud(40_000))
     held_at(rig, "night", "finish", "--max-replication=1")
     rig.client.cancel("night")
     release(rig)
