@@ -7,6 +7,7 @@ Earlier bugs share two entries: [those that the first fault tests found](first-f
 
 ## Wrong answers
 
+- [One table gave different answers, depending on how it came](one-table-several-answers.md)
 - [An earlier release's orphans changed places if their holders came back late](late-holders-reordered-old-batches.md)
 - [A feed without ids counted twice if its kept column had grown wider](wider-kept-type-hid-a-repeat.md)
 - [A backup that was taken beside orphans lost their order](backup-beside-orphans.md)
@@ -170,6 +171,8 @@ Earlier bugs share two entries: [those that the first fault tests found](first-f
 
 ## Lost data
 
+- [The nightly script overwrote a list, and called an empty feed a good night](nightly-overwrote-lists-and-took-empty-feeds.md)
+- [A command exited with 0 before its output was on the disk](output-not-synced.md)
 - [Hosts with notice left with their last copies during a restore](notice-during-a-restore.md)
 - [Full disks forgot the hosts that were added](full-disks-forgot-added-hosts.md)
 - [`up --set copies=3` left an existing cluster with two](up-ignored-settings.md)
@@ -264,6 +267,8 @@ Earlier bugs share two entries: [those that the first fault tests found](first-f
 
 ## Replication and memory
 
+- [Getting round a slow node spent the room that was kept for a loss](slow-node-spent-the-room-for-a-loss.md)
+- [Lost work was begun again by workers that were about to end](redo-began-under-a-lost-head.md)
 - [A spell of full disks took a job far over its limit](full-disks-passed-the-limit.md)
 - [A simulated job gave up a limit that it could have kept](limit-given-up-too-early.md)
 - [One full disk discarded a stopped job's work on every host](one-full-disk-discarded-a-job.md)
@@ -333,6 +338,7 @@ Earlier bugs share two entries: [those that the first fault tests found](first-f
 
 ## Hangs, outages, crashes and false refusals
 
+- [A dropped batch was called lost after a restore](spent-batch-called-lost.md)
 - [A feed's manifest was taken for rows](manifest-stopped-the-night.md)
 - [A control host that nobody could reach unseated every coordinator](unreachable-host-took-the-seat.md)
 - [`backup` to a folder ended with the system's error](backup-to-a-folder.md)

@@ -85,7 +85,7 @@ Each entry records one decision: the problem, the options with their numbers, th
 | [garbage-collection](garbage-collection.md) | How can deletion never lose a file? | It rests on states that cannot be left, and never on a clock. | Yes, as [backup](backup.md) amends it. |
 | [confirmed-holders](confirmed-holders.md) | What if a disk is replaced just before a commit? | The transaction compares every holder's membership. | Yes. |
 | [racks](racks.md) | How do files outlive a rack, and what if a result is lost all the same? | One rule keeps copies in two racks, within copysets of four hosts. A second job makes a lost result again. | Yes. |
-| [notice](notice.md) | What can a host save in 30 s? | All its finished work. A tenth of the hosts cost 5 to 12% more time in the simulation of a recorded job, and about 0.3 of replication. | Yes. |
+| [notice](notice.md) | What can a host save in 30 s? | All its finished work. A tenth of the hosts cost 5 to 12% more time in the simulation of a recorded job, and about 0.3 of replication. | Yes. [when-a-host-leaves](when-a-host-leaves.md) has the rule for stored files. |
 | [resumed-jobs](resumed-jobs.md) | How does a stopped job keep its work, and an urgent one go first? | Its folder stays open under a mark, and its next run is a takeover. | Yes. |
 | [ray-and-etcd](ray-and-etcd.md) | Why these two, and at what cost? | Calls and consensus are not our idea. A node idles at about 100 MiB. | Yes. |
 | [layout](layout.md) | How is the Python package divided, and what can go? | In layers that a linter holds. Little: `ray start` costs 25 times the memory. | Yes. |
@@ -108,6 +108,11 @@ Each entry records one decision: the problem, the options with their numbers, th
 | [a-nights-days](a-nights-days.md) | Which days may a night touch? | A window with two ends, which is checked before anything changes. | Yes. |
 | [any-number-of-repeats](any-number-of-repeats.md) | How does a result record the rows that it left out? | In bitmaps, in a file of its own. | Yes. |
 | [many-batches](many-batches.md) | What must not grow with 12,000 batches? | A request to etcd, and the cost of one ingest. | Yes. |
+| [when-a-host-leaves](when-a-host-leaves.md) | When may a host with notice leave? | Once hosts that stay have read back every stored file on its disks. | Yes. |
+| [repair-window](repair-window.md) | How can repair begin before a lease ends? | Nodes ping the few hosts with which they share files. | Yes. |
+| [write-offs](write-offs.md) | What keeps two catalogs apart after a restore? | An operator's word, before the restore leaves out hosts that could run one. Pairs and pledges are gone. | Yes. |
+| [declared-identity](declared-identity.md) | How does a cluster know that a row is not new? | The user declares it, by ids, a key or a first id. A matrix's ids are its row numbers. | Yes. |
+| [order-of-orphans](order-of-orphans.md) | What orders orphans whose labels have no ordinal? | The catalog's revisions, or else the operator. | Yes. |
 
 ## Input and output
 
@@ -126,6 +131,7 @@ Each entry records one decision: the problem, the options with their numbers, th
 | [no-index](no-index.md) | What if there are too few points or queries to repay an index? | A float32 product with a proved margin. It is two to five times as fast, and the smallest calls still lose to the peers. | Yes. |
 | [memory](memory.md) | Why did a job take twice its `--memory`? | Freed memory that was kept, columns for wide vectors, and pairs held twice. | Yes. |
 | [changing-inputs](changing-inputs.md) | What if an input changes between two reads? | Each file's version is pinned, and checked after every read. | Yes. |
+| [strict-lists](strict-lists.md) | How is a list of cards read without guessing? | In a strict form, and a near miss is refused. | Yes. |
 
 ## Tests and deployment
 

@@ -92,10 +92,10 @@ Most come from reading, and were not staged.
 - A remake's pin, and that of a job whose `--since`/`--until` leave a batch out, names every folder (about 35 bytes each).
 - `--afresh` beside a coordinator of 91b70f1 was reasoned about (exit 8, old result stays), not run.
 - Other writes that may land late: `drain._mark` (its guard misses deletions), `Upload._note` after the seal, `roll_call.py`'s deletion of its own `LEFT_OUT` key.
-- Floats cast into decimal(9, 2), and the dataset then widened to decimal(38, 18): the same ingest would be refused as corrected (P21).
+- Floats cast into decimal(9, 2), and the dataset then widened to decimal(38, 18): the same ingest would be refused as corrected (promise 21).
 - timestamp[us] counts as wider than [ms], so a far sentinel in an earlier batch would fail every export.
 - A repeated ingest, or an `expire`, that races another `expire` may exit with 5.
-- `have_vanished` counts a holder whose disk gives errors but which answers pings, until its probe notices (P79).
+- `have_vanished` counts a holder whose disk gives errors but which answers pings, until its probe notices (promise 79).
 - Each change of priority counts as a lost coordinator, and 16 with no task done would fail the job.
 - `--new-since` with a whole day's slices named one by one compares only yesterday's slices of the same names.
 - `with_common_key` changes the input of a 91b70f1 result whose dataset has a batch that only keeps the key, so its remake may fail.
