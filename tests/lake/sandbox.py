@@ -151,7 +151,10 @@ class Machine:
         common += [f"--node-ip-address={self.address}"] if self._holder else []
         with open(log, "w") as file:
             command = [sys.executable, BIN / "ray", "start", *options, *common]
-            self._ray = self.popen(command, env, stdout=file, stderr=file)
+            # Linux shares the processor between sessions first, and Ray gives a node only 30 s to start.
+            self._ray = self.popen(
+                command, env, stdout=file, stderr=file, start_new_session=bool(self._holder)
+            )
         wait_for("Ray", lambda: "--block" in log.read_text() or self._ray.poll() is not None)
         assert self._ray.poll() is None, log.read_text()
 
