@@ -87,7 +87,18 @@ Each ran on two cores, beside another cluster or a build. The fault seeds and mo
 | The same, after it | 32 | 0 | They ended at 1.59 to 1.73, for a limit of 1.8. One run had the cores to itself. |
 | The same before the fix, with three clusters on the two cores | 3 | 3 | The job did not reach its last round within the test's 120 s. That load was not tried again. |
 | `test_spent_batches.py` | 10 | 0 | It holds [the likely cause of fault seed 5000000002](../bugs/spent-batch-called-lost.md). |
-| The retry in `test_resume.py` | 7 | 0 | Its one earlier failure has no known cause. |
-| `test_ray_notice.py` | 6 | 1 | Not mended. The test holds `match` for seconds, so those tasks are late. The node that stays fell idle just before a leaving node's receipt arrived, and its duplicate ended in 6 ms. The test forbids that repeat, though the scheduler was right. |
+| The same, once a crippled node may spend the room | 19 | 1 | [Lost work was begun again under a lost head](../bugs/redo-began-under-a-lost-head.md). |
+| The same after that fix, with two clusters on the two cores | 9 | 0 | The aim was 30, but the whole suite then began on the same cores. |
+| The same, with one or two clusters on those two cores beside the whole suite | 6 | 5 | The machine's load was 700 to 1,000. Twice `up` got no worker, and twice the job did not reach its last round in 120 s. One job ended at 2.25: after the change of head, the node that had rebuilt the region got no worker for over 50 s, so the region was built a third time. None of this is mended. |
+| The same, on four cores beside the whole suite and other clusters | 9 | 0 | |
+| `test_doomed_workers.py` | 11 | 0 | |
+| The retry in `test_resume.py` | 8 | 0 | Its one earlier failure has [two likely causes](../bugs/retry-seemed-to-get-further.md), both mended. A further reading found no third. |
+| `test_ray_notice.py` | 6 | 1 | The test holds `match` for seconds, so those tasks are late. The node that stays fell idle just before a leaving node's receipt arrived, and rightly ran a duplicate, which the test forbids. |
+| The same with `job.judge_speed`, on four crowded cores | 22 | 0 | It now forbids a repeat before the first `match` too. |
+| `test_everywhere.py`, in the whole suite at a load near 1,000 | 1 | 1 | A node of the stock Ray did not register within its fixed 30 s. All nodes shared the test's session, and so one share of the processor. Each now has its own. That this is enough was not shown. |
+
+Reading found the weakness of `test_ray_notice.py` in other tests, none of which had been seen to fail by it. They now switch off verdicts on speed too:
+the shared cluster of `test_resume.py`, the tests of scouts and of segments in `test_stealing.py`, and the first test of `test_ray_resume.py`. Each passed one run.
+Tests that hold a job to its own limit on replication keep those verdicts, since the limit must hold on crowded cores too.
 
 The store's `no_scribbling_reads_as_other_data` had failed with the seeds 59, 200, 218 and 653. Their inputs are now a test of their own, which fails with the old rule for later formats.
