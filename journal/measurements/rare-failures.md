@@ -90,7 +90,7 @@ Each ran on two cores, beside another cluster or a build. The fault seeds and mo
 | The same, once a crippled node may spend the room | 19 | 1 | [Lost work was begun again under a lost head](../bugs/redo-began-under-a-lost-head.md). |
 | The same after that fix, with two clusters on the two cores | 9 | 0 | The aim was 30, but the whole suite then began on the same cores. |
 | The same, with one or two clusters on those two cores beside the whole suite | 6 | 5 | The machine's load was 700 to 1,000. Twice `up` got no worker, and twice the job did not reach its last round in 120 s. One job ended at 2.25: after the change of head, the node that had rebuilt the region got no worker for over 50 s, so the region was built a third time. None of this is mended. |
-| The same, on four cores beside the whole suite and other clusters | 9 | 0 | |
+| The same, on four cores beside the whole suite and other clusters | 10 | 0 | |
 | `test_doomed_workers.py` | 11 | 0 | |
 | The retry in `test_resume.py` | 8 | 0 | Its one earlier failure has [two likely causes](../bugs/retry-seemed-to-get-further.md), both mended. A further reading found no third. |
 | `test_ray_notice.py` | 6 | 1 | The test holds `match` for seconds, so those tasks are late. The node that stays fell idle just before a leaving node's receipt arrived, and rightly ran a duplicate, which the test forbids. |
