@@ -46,7 +46,7 @@ What they saw and left is in [the known issues](../../docs/known-issues.md).
 | Test | Verdict |
 |---|---|
 | `test_a_host_stays_retired_through_a_restore` | It calls `RetiredHosts.update` itself, so it shows the rule, but mostly not that the supervisors apply it. |
-| `test_ray_notice.py` | Tasks that were done twice before any drain are excused. Every repeat that a drain can cause still fails. |
+| `test_ray_notice.py` | Tasks that were done twice before any drain are excused. Every repeat that a drain can cause still fails. The test has since been changed to allow none. |
 | The only member's test in `test_last_copies.py` | It no longer waits to see the node waiting, so it may miss an early exit. The test of a notice that runs out covers that. |
 | `test_the_same_rows_are_not_added_once_with_their_key_and_once_without` | It takes exit 3 or 4. Both refuse. |
 
@@ -66,7 +66,13 @@ What they saw and left is in [the known issues](../../docs/known-issues.md).
 | `test_moving_members.py`, `test_empty_markers.py`, `test_spent_batches.py`, the scheduler's tests | Additions, and moved fixtures. |
 | `trusted-leaver.patch` | It plants the same bug. Every planted patch applies, but the fault check was not run with them. |
 
+## A reading of the mends
+
+A third model, which had not written them either, read the diffs of the testers' mends and of `df030afa` and `23fd5244`, and ran nothing.
+It found one fault in them: the check of `9b27fe2e` took a node that did not answer for one without orphans.
+
 ## Not covered
 
+- The tests that switch off verdicts on speed (`6e7d06d4`).
 - The later changes that take matrices without ids again (`a10d0195`, `55cd3118`).
 - No test holds the hand-over's condition that its receivers are undrained.
