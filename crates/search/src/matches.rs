@@ -64,6 +64,13 @@ impl Matches {
         let range = rows[place - first].clone()?;
         Some((&positions[range.clone()], &squared[range]))
     }
+
+    /// Takes the rows of these queries, in place of any that they had.
+    pub(crate) fn push(&mut self, queries: &[u32], batch: BatchMatches) {
+        let first = self.batches.last().map_or(0, |last| last.first + last.rows.len());
+        queries.iter().zip(first..).for_each(|(&query, place)| self.places[query as usize] = place as u32);
+        self.batches.push(BatchMatches { first, ..batch });
+    }
 }
 
 /// The matches of the queries in consecutive places.
@@ -78,11 +85,6 @@ pub(crate) struct BatchMatches {
 }
 
 impl BatchMatches {
-    /// No rows yet, of the queries from place `first` on.
-    pub fn starting_at(first: usize) -> Self {
-        Self { first, ..Self::default() }
-    }
-
     /// Appends the row of the next query.
     pub fn push(&mut self, row: Option<&[(u32, f64)]>) {
         let start = self.positions.len();

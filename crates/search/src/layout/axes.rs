@@ -11,11 +11,11 @@ const NEGLIGIBLE: f64 = 0.003;
 const TOLERABLE: f64 = 0.5;
 
 /// The rows of an orthonormal matrix, in descending order of variance.
-pub(super) type Axes = Vec<Vec<f64>>;
+pub(crate) type Axes = Vec<Vec<f64>>;
 
 /// Of a `size × size` covariance. `inherited` axes are turned only where they suit it badly.
 #[inline(always)]
-pub(super) fn principal(mut covariance: Vec<f64>, size: usize, inherited: Option<&Axes>) -> Axes {
+pub(crate) fn principal(mut covariance: Vec<f64>, size: usize, inherited: Option<&Axes>) -> Axes {
     let (mut axes, mut negligible) = (vec![0.0; size * size], NEGLIGIBLE);
     axes.iter_mut().step_by(size + 1).for_each(|one| *one = 1.0);
     if let Some(inherited) = inherited {

@@ -30,6 +30,7 @@ mod fetches;
 mod first_limits;
 mod flat;
 mod join;
+mod join_batches;
 mod leads;
 mod mask;
 mod partners;

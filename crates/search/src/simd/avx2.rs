@@ -9,7 +9,9 @@ use std::arch::asm;
 use std::arch::x86_64::*;
 use std::mem::transmute;
 
-use super::{Floats, Ints, LANES, Simd, Verdicts, unrolled};
+use bytemuck::cast;
+
+use super::{Floats, Ints, LANES, Shorts, Simd, Verdicts, unrolled};
 
 #[derive(Clone, Copy)]
 pub struct Avx2(());
@@ -286,6 +288,91 @@ impl Simd for Avx2 {
                     columns[8 * across + index][down] = column;
                 }
             }
+            transmute(columns)
+        }
+    }
+
+    #[inline(always)]
+    fn greatest(self, a: Floats) -> f32 {
+        unsafe {
+            let [low, high]: [__m256; 2] = transmute(a);
+            let a = _mm256_max_ps(low, high);
+            let a = _mm_max_ps(_mm256_castps256_ps128(a), _mm256_extractf128_ps::<1>(a));
+            let a = _mm_max_ps(a, _mm_movehl_ps(a, a));
+            _mm_cvtss_f32(_mm_max_ss(a, _mm_movehdup_ps(a)))
+        }
+    }
+
+    #[inline(always)]
+    fn splat_word(self, word: i32) -> Shorts {
+        unsafe { cast(_mm256_set1_epi32(word)) }
+    }
+
+    #[inline(always)]
+    fn add_shorts(self, a: Shorts, b: Shorts) -> Shorts {
+        unsafe { cast(_mm256_add_epi16(cast(a), cast(b))) }
+    }
+
+    #[inline(always)]
+    fn dot_shorts(self, sums: Shorts, unsigned: Shorts, signed: Shorts) -> Shorts {
+        unsafe {
+            cast(opaque(_mm256_add_epi16(cast(sums), _mm256_maddubs_epi16(cast(unsigned), cast(signed)))))
+        }
+    }
+
+    #[inline(always)]
+    fn both_below(self, values: [Shorts; 2], limits: [Shorts; 2]) -> u32 {
+        unsafe {
+            let [a, b]: [[__m256i; 2]; 2] = transmute([values, limits]);
+            let both = _mm256_and_si256(_mm256_cmpgt_epi16(b[0], a[0]), _mm256_cmpgt_epi16(b[1], a[1]));
+            opaque_mask(_mm256_movemask_epi8(both)) as u32
+        }
+    }
+
+    #[inline(always)]
+    fn widen(self, a: Shorts) -> Floats {
+        unsafe {
+            let [low, high]: [__m128i; 2] = transmute(a);
+            transmute([
+                _mm256_cvtepi32_ps(_mm256_cvtepi16_epi32(low)),
+                _mm256_cvtepi32_ps(_mm256_cvtepi16_epi32(high)),
+            ])
+        }
+    }
+
+    #[inline(always)]
+    fn narrow(self, a: Ints) -> Shorts {
+        unsafe {
+            let [low, high]: [__m256i; 2] = transmute(a);
+            cast(_mm256_permute4x64_epi64::<0xD8>(_mm256_packs_epi32(low, high)))
+        }
+    }
+
+    /// Each register takes the same half of two rows, which leaves only shuffles within 128 bits.
+    #[inline(always)]
+    fn transpose_shorts(self, rows: [&Shorts; LANES]) -> [Shorts; LANES] {
+        unsafe {
+            let mut columns = [_mm256_setzero_si256(); LANES];
+            unrolled!(half in 2, {
+                let [mut a, mut b] = [[_mm256_setzero_si256(); 8]; 2];
+                unrolled!(row in 8, {
+                    let [low, high] = [rows[row % 8], rows[row % 8 + 8]];
+                    let (low, high) = (low.0[8 * (half % 2)..].as_ptr(), high.0[8 * (half % 2)..].as_ptr());
+                    a[row % 8] = _mm256_loadu2_m128i(high.cast(), low.cast());
+                });
+                for at in 0..4 {
+                    b[at] = _mm256_unpacklo_epi16(a[2 * at], a[2 * at + 1]);
+                    b[at + 4] = _mm256_unpackhi_epi16(a[2 * at], a[2 * at + 1]);
+                }
+                for (from, to) in [(0, 0), (2, 1), (4, 4), (6, 5)] {
+                    a[to] = _mm256_unpacklo_epi32(b[from], b[from + 1]);
+                    a[to + 2] = _mm256_unpackhi_epi32(b[from], b[from + 1]);
+                }
+                for at in [0, 2, 4, 6] {
+                    columns[8 * (half % 2) + at] = _mm256_unpacklo_epi64(a[at], a[at + 1]);
+                    columns[8 * (half % 2) + at + 1] = _mm256_unpackhi_epi64(a[at], a[at + 1]);
+                }
+            });
             transmute(columns)
         }
     }

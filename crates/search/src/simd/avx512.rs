@@ -8,20 +8,20 @@
 use std::arch::x86_64::*;
 use std::mem::transmute;
 
-use super::{Floats, Ints, LANES, Simd, first_lanes};
+use super::avx2::Avx2;
+use super::{Floats, Ints, LANES, Shorts, Simd, first_lanes};
 
 #[derive(Clone, Copy)]
-pub struct Avx512(());
+pub struct Avx512(Avx2);
 
 impl Avx512 {
     pub fn detect() -> Option<Self> {
-        let present = super::avx2::Avx2::detect().is_some()
-            && is_x86_feature_detected!("avx512f")
+        let present = is_x86_feature_detected!("avx512f")
             && is_x86_feature_detected!("avx512bw")
             && is_x86_feature_detected!("avx512dq")
             && is_x86_feature_detected!("avx512vl")
             && is_x86_feature_detected!("avx512vnni");
-        present.then_some(Self(()))
+        Avx2::detect().filter(|_| present).map(Self)
     }
 }
 
@@ -41,6 +41,16 @@ macro_rules! methods {
                 $(let $argument = transmute($argument);)*
                 transmute($body)
             }
+        }
+    )*};
+}
+
+/// Methods on half a register, for which AVX2 has the best instructions.
+macro_rules! as_avx2 {
+    ($($name:ident($($argument:ident: $kind:ty),*) -> $result:ty;)*) => {$(
+        #[inline(always)]
+        fn $name(self, $($argument: $kind),*) -> $result {
+            self.0.$name($($argument),*)
         }
     )*};
 }
@@ -94,6 +104,17 @@ impl Simd for Avx512 {
         scale_pairs(a: Ints, factors: Ints) -> Ints = _mm512_mulhrs_epi16(a, factors);
         gap_pairs(a: Ints, low: Ints, high: Ints) -> Ints =
             _mm512_sub_epi16(a, _mm512_min_epi16(_mm512_max_epi16(a, low), high));
+        widen(a: Shorts) -> Floats = _mm512_cvtepi32_ps(_mm512_cvtepi16_epi32(a));
+        narrow(a: Ints) -> Shorts = _mm512_cvtsepi32_epi16(a);
+    }
+
+    as_avx2! {
+        greatest(a: Floats) -> f32;
+        splat_word(word: i32) -> Shorts;
+        add_shorts(a: Shorts, b: Shorts) -> Shorts;
+        dot_shorts(sums: Shorts, unsigned: Shorts, signed: Shorts) -> Shorts;
+        both_below(values: [Shorts; 2], limits: [Shorts; 2]) -> u32;
+        transpose_shorts(rows: [&Shorts; LANES]) -> [Shorts; LANES];
     }
 
     #[inline(always)]

@@ -50,6 +50,10 @@ const _: () = {
 pub type Floats = Lanes<f32>;
 /// Integers; to the operations named `*_pairs`, each lane is a *word* of two `i16`.
 pub type Ints = Lanes<i32>;
+/// Sixteen integers of 16 bits, which are half a cache line.
+#[derive(Clone, Copy, Debug, Default, PartialEq, bytemuck::Pod, bytemuck::Zeroable)]
+#[repr(C, align(32))]
+pub struct Shorts(pub [i16; LANES]);
 /// What [`Simd::judge_tiles`] has found, in a form that only its own kernel can read.
 pub type Verdicts = [u64; 4];
 
@@ -125,6 +129,14 @@ pub(crate) fn as_sieved<S: Simd, const N: usize>(mut masks: [u16; N]) -> [u16; N
         }
     }
     masks
+}
+
+/// Combines all lanes, half against half, so that the steps vectorise.
+#[inline(always)]
+pub(crate) fn fold_lanes(Lanes(a): Floats, combine: impl Fn(f32, f32) -> f32) -> f32 {
+    let a: [f32; 8] = from_fn(|lane| combine(a[lane], a[lane + 8]));
+    let a: [f32; 4] = from_fn(|lane| combine(a[lane], a[lane + 4]));
+    combine(combine(a[0], a[2]), combine(a[1], a[3]))
 }
 
 #[inline(always)]
@@ -439,6 +451,59 @@ pub trait Simd: Copy + Send + Sync {
             let (a, low, high) = (halves(a.0[lane]), halves(low.0[lane]), halves(high.0[lane]));
             pair(a[0] - a[0].max(low[0]).min(high[0]), a[1] - a[1].max(low[1]).min(high[1]))
         }))
+    }
+
+    /// The greatest lane. None may be NaN.
+    #[inline(always)]
+    fn greatest(self, a: Floats) -> f32 {
+        fold_lanes(a, |a, b| if a > b { a } else { b })
+    }
+
+    /// The two halves of `word`, eight times over.
+    #[inline(always)]
+    fn splat_word(self, word: i32) -> Shorts {
+        bytemuck::cast([word; LANES / 2])
+    }
+
+    /// `a + b` in each lane, wrapping.
+    #[inline(always)]
+    fn add_shorts(self, a: Shorts, b: Shorts) -> Shorts {
+        Shorts(from_fn(|lane| a.0[lane].wrapping_add(b.0[lane])))
+    }
+
+    /// `sums` plus the dot product of each lane's two unsigned bytes with its two signed ones, which must
+    /// fit an `i16`; the sum wraps.
+    #[inline(always)]
+    fn dot_shorts(self, sums: Shorts, unsigned: Shorts, signed: Shorts) -> Shorts {
+        let product =
+            |a: i16, b: i16| ((a & 0xFF) * i16::from(b as i8)).wrapping_add((a >> 8 & 0xFF) * (b >> 8));
+        self.add_shorts(sums, Shorts(from_fn(|lane| product(unsigned.0[lane], signed.0[lane]))))
+    }
+
+    /// Two bits for each lane, which are set if both of its values are below their limits.
+    #[inline(always)]
+    fn both_below(self, values: [Shorts; 2], limits: [Shorts; 2]) -> u32 {
+        let is_below = |at: usize, lane: usize| values[at].0[lane] < limits[at].0[lane];
+        (0..LANES)
+            .fold(0, |bits, lane| bits | (3 * u32::from(is_below(0, lane) & is_below(1, lane))) << (2 * lane))
+    }
+
+    /// Each lane as a float.
+    #[inline(always)]
+    fn widen(self, a: Shorts) -> Floats {
+        Lanes(from_fn(|lane| a.0[lane].into()))
+    }
+
+    /// The nearest `i16` to each lane.
+    #[inline(always)]
+    fn narrow(self, a: Ints) -> Shorts {
+        Shorts(from_fn(|lane| a.0[lane].clamp(i16::MIN.into(), i16::MAX.into()) as i16))
+    }
+
+    /// The columns of these rows.
+    #[inline(always)]
+    fn transpose_shorts(self, rows: [&Shorts; LANES]) -> [Shorts; LANES] {
+        from_fn(|column| Shorts(from_fn(|row| rows[row].0[column])))
     }
 
     /// The contract's squared distance from `query` to each of `rows`, to the bit.

@@ -70,9 +70,27 @@ fn every_operation<S: Simd>(simd: S, floats: &[Floats; LANES], ints: [Ints; 3], 
     let masks = (masks, simd.tiles_passing(&judged), &listed[..above]);
     let distances = simd.squared_distances(&a.0[..count], from_fn(|row| &floats[row].0[..count]));
     let compressed = [&compressed, &numbers].map(|lanes| &lanes[..mask.count_ones() as usize]);
+    let shorts = [x, y, z, simd.add_ints(simd.add_ints(x, x), x)].map(|ints| simd.narrow(ints));
+    let rows = floats.map(|row| simd.narrow(simd.round(row)));
+    let of_shorts = (
+        (shorts, simd.widen(shorts[3]), simd.greatest(a), simd.transpose_shorts(rows.each_ref())),
+        simd.both_below([shorts[0], shorts[1]], [shorts[2], simd.splat_word(x.0[0])]),
+        simd.add_shorts(shorts[0], shorts[3]),
+        simd.dot_shorts(shorts[3], shorts[0], bytemuck::cast::<_, [Shorts; 2]>(signed.0)[0]),
+    );
     format!(
         "{:?}",
-        (halves, of_floats, for_plans, of_ints, masks, distances, compressed, simd.transpose(floats))
+        (
+            of_shorts,
+            halves,
+            of_floats,
+            for_plans,
+            of_ints,
+            masks,
+            distances,
+            compressed,
+            simd.transpose(floats)
+        )
     )
 }
 
