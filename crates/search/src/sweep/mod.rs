@@ -37,9 +37,10 @@ struct Sizes {
     bulk_patch_min: usize,
     /// Whether a flat one is too.
     takes_flat: bool,
-    /// The groups are made once there has been a query for so many points.
-    points_per_query_to_build: usize,
-    /// A set of queries is swept if it has one for so many points.
+    /// Making the groups takes 0.7 µs a point, and they save a query from 2 µs among 700,000 points to 10 among three million.
+    /// So they are made once there have been so many queries, or one for each three points.
+    queries_to_build: usize,
+    /// A set of queries is swept if it has one for so many points. At about that density, the walk is as fast.
     points_per_query_to_sweep: usize,
     /// The least and the most points in a mean group.
     group: [usize; 2],
@@ -49,14 +50,14 @@ struct Sizes {
 const EAGER: Sizes = Sizes {
     bulk_patch_min: 30,
     takes_flat: true,
-    points_per_query_to_build: usize::MAX,
+    queries_to_build: 0,
     points_per_query_to_sweep: usize::MAX,
     group: [40, 150],
 };
 const SIZES: Sizes = Sizes {
     bulk_patch_min: 16_384,
     takes_flat: false,
-    points_per_query_to_build: 16,
+    queries_to_build: 200_000,
     points_per_query_to_sweep: 400,
     group: [700, 2048],
 };
@@ -109,8 +110,7 @@ impl LazyGroups {
         queries: usize,
     ) -> Option<&Groups> {
         let asked = self.asked.fetch_add(queries, Relaxed) + queries;
-        if asked >= points.len() / self.sizes.points_per_query_to_build
-            && !self.is_claimed.swap(true, Relaxed)
+        if asked >= self.sizes.queries_to_build.min(points.len() / 3) && !self.is_claimed.swap(true, Relaxed)
         {
             let groups = Groups::new(simd, points, patches, self.sizes);
             self.groups.get_or_init(|| groups);
