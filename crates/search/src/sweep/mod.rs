@@ -66,7 +66,7 @@ const GROUP_PER_ROOT: f64 = 1.3;
 /// A block has this share of a group's members.
 const BLOCK_SHARE: f64 = 0.55;
 /// The most queries of a join whose candidates one thread holds at a time. Each group is fetched from memory once for all of them.
-pub const SWEPT_AT_ONCE: usize = 16_384;
+pub(crate) const SWEPT_AT_ONCE: usize = 16_384;
 /// Lloyd's passes over the points, and over the queries.
 const GROUP_PASSES: usize = 4;
 const BLOCK_PASSES: usize = 3;
@@ -119,7 +119,7 @@ impl LazyGroups {
     }
 }
 
-/// The distinct vectors of the swept patches: about `2.5 × axes + 10` bytes for each.
+/// The distinct vectors of the swept patches: 60 bytes for each at 20 axes, and 168 at 64.
 pub(crate) struct Groups {
     space: Space,
     groups: Vec<Group>,

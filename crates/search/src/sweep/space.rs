@@ -1,14 +1,14 @@
 //! The coordinates in which the sweep sees vectors: a few leading axes of the region, in a unit near its own size.
 //!
-//! The *image* of `x` is `A v`, where `v = (x − origin) / unit` and the `m` rows of `A` are orthonormal. So exact images
+//! The *image* of `x` is `A v`, where `v = (x − origin) / unit` and `A`, of `m` rows, is a block of an orthogonal matrix. So exact images
 //! are never farther apart than their vectors, in units. With `u = 2⁻²⁴`, a computed image differs from the exact one by at most:
 //!
 //! - `u|v|` for the subtraction, since the unit is a power of two;
 //! - `√m·u|v|` for rounding `A` to f32, which is the Frobenius norm of that error;
-//! - `dim·√m·u|v|` for `m` dot products of `dim` terms with unit vectors, fused or not.
+//! - `dim·√m·u|v|` for `m` dot products of `dim` terms with vectors no longer than 1, fused or not.
 //!
 //! [`Space::turn`] tells one `u|v|` more than their sum. That covers the terms of second order, the rounding of `|v|`, and the
-//! 10⁻¹² by which `A` may fail to be orthonormal. Underflow loses under 2⁻¹⁰⁰, which a cluster's own error covers.
+//! 10⁻¹² by which `A` may fail to be such a block. Underflow loses under 2⁻⁸⁰, which a cluster's own error covers.
 
 use std::f64::consts::PI;
 
