@@ -4,7 +4,7 @@
 #[allow(clippy::duplicate_mod)]
 mod shapes;
 
-use super::cluster::MEMBERS_MAX;
+use super::cluster::{MEMBERS_MAX, SCALE_MIN};
 use super::space::TOGETHER;
 use super::*;
 use crate::index::matrix;
@@ -90,79 +90,186 @@ fn the_axes_are_orthonormal_and_each_member_is_within_its_error_of_its_image() {
     });
 }
 
-/// Each query is given the reach at which inequality (1) is an equality for one point, in one way.
+/// Gives each query the reach at which inequality (1) is an equality for one point, in one way. Before that, `place` may move
+/// the block and the group, given the number of axes and roughly how far apart they were drawn. The unit is `size`, and
+/// the points' radii are up to a `share` of a usual distance.
+fn check_pairs(
+    seed: u64,
+    kernel: Kernel,
+    [size, share]: [f64; 2],
+    place: &dyn Fn(&mut Cluster, &mut Cluster, usize, f32),
+) {
+    let random = &mut Random(seed);
+    let dim = pick(random, &[1, 1, 2, 4, 16, 20, 24, 30, 64]);
+    let (counts, flat) =
+        ([0; 2].map(|_| pick(random, &[1, 15, 17, 300, 300, 900])), pick(random, &[1, 2, dim]));
+    let counts = if seed % 100 == 0 { [MEMBERS_MAX; 2] } else { counts };
+    let mut coords = cloud(random, counts[0] + counts[1] + 1, dim, flat, [1.0, 0.0]);
+    let (shift, apart) = (coords.split_off(coords.len() - dim), pick(random, &[0.0, 0.1, 3.0, 3.0, 30.0]));
+    let stretch = pick(random, &[1e-4, 0.2, 1.0, 1.0, 1.0, 5.0]);
+    for row in coords.chunks_mut(dim).take(counts[0]) {
+        row.iter_mut().zip(&shift).for_each(|(value, shift)| *value = *value * stretch + apart * shift);
+    }
+    let vectors = Matrix { dim, coords: &coords };
+    let space = space_of(vectors, &vec![0.0; dim], size);
+    let rows = [0..counts[0], counts[0]..counts[0] + counts[1]]
+        .map(|rows| Vec::from_iter(rows.map(|row| row as u32)));
+    let balls = vec![Ball { radius: 0.0, error: 0.0, reverse_radius_max: 0.0 }; counts[0]];
+    let (mut block, mut group) = with_simd!(kernel, simd => (
+        Block::new(simd, (&space, 0.0), vectors, &balls, &rows[0]),
+        Group::new(simd, &space, vectors, rows[1].clone(), 0.0),
+    ));
+    place(&mut block.cluster, &mut group.cluster, space.axes, apart);
+    let [queries, points] = [&block.cluster, &group.cluster]
+        .map(|cluster| Vec::from_iter((0..cluster.count).map(|member| decoded(cluster, space.axes, member))));
+    let least = distance(&queries[0], &points[0]) * share;
+    group.error = pick(random, &[0.0, 0.0, least as f32 / 4.0]);
+    let radii = Vec::from_iter(points.iter().map(|_| pick(random, &[0.5, 0.9, 1.0]) * least as f32));
+    let mut reaches = Reaches { tiles: vec![Default::default(); group.cluster.len()], ..Reaches::default() };
+    let stretched = |length: f64| (length.max(0.0) as f32).next_up() * (1.0 + ROUNDING);
+    for (point, &radius) in radii.iter().enumerate() {
+        reaches.tiles[point / LANES][1].0[point % LANES] = stretched(radius.into());
+    }
+    let mut wanted = Vec::new();
+    for (query, vector) in queries.iter().enumerate() {
+        let way = random.below(2);
+        let lacking = |point: usize| {
+            distance(vector, &points[point]) - f64::from(group.error + radii[point] * way as f32)
+        };
+        let nearest = (0..points.len()).min_by(|&a, &b| lacking(a).total_cmp(&lacking(b))).unwrap();
+        let point = if random.below(50) == 0 { random.below(points.len()) } else { nearest };
+        let ways = &mut block.reaches.tiles[query / LANES];
+        (ways[way].0[query % LANES], ways[1 - way].0[query % LANES]) = (stretched(lacking(point)), NEVER);
+        wanted.push(rows[1][point]);
+    }
+    let mut are_found = vec![false; wanted.len()];
+    let mut found = |query: usize, position| {
+        assert!(position != wanted[query] || !std::mem::replace(&mut are_found[query], true), "seed {seed}");
+        true
+    };
+    with_simd!(kernel, simd => {
+        block.reaches.close(simd, &block.cluster);
+        reaches.close(simd, &group.cluster);
+        assert!(pair::may_meet(simd, &block, &group, stretched(least)), "seed {seed}");
+        Sweeper::default().sweep.run(simd, space.axes / 2, &mut block, (&group, &reaches), &mut found);
+    });
+    assert!(!are_found.contains(&false), "seed {seed} on {kernel:?}");
+}
+
 #[test]
 fn a_pair_at_the_very_end_of_its_reaches_is_found() {
-    let check = |seed: u64, kernel: Kernel| {
-        let random = &mut Random(seed);
-        let dim = pick(random, &[1, 1, 2, 4, 16, 20, 24, 30, 64]);
-        let (counts, flat) =
-            ([0; 2].map(|_| pick(random, &[1, 15, 17, 300, 300, 900])), pick(random, &[1, 2, dim]));
-        let counts = if seed % 100 == 0 { [MEMBERS_MAX; 2] } else { counts };
-        let mut coords = cloud(random, counts[0] + counts[1] + 1, dim, flat, [1.0, 0.0]);
-        let (shift, apart) =
-            (coords.split_off(coords.len() - dim), pick(random, &[0.0, 0.1, 3.0, 3.0, 30.0]));
-        let stretch = pick(random, &[1e-4, 0.2, 1.0, 1.0, 1.0, 5.0]);
-        for row in coords.chunks_mut(dim).take(counts[0]) {
-            row.iter_mut().zip(&shift).for_each(|(value, shift)| *value = *value * stretch + apart * shift);
-        }
-        let vectors = Matrix { dim, coords: &coords };
-        let space = space_of(vectors, &vec![0.0; dim], 8.0);
-        let rows = [0..counts[0], counts[0]..counts[0] + counts[1]]
-            .map(|rows| Vec::from_iter(rows.map(|row| row as u32)));
-        let balls = vec![Ball { radius: 0.0, error: 0.0, reverse_radius_max: 0.0 }; counts[0]];
-        let (mut block, mut group) = with_simd!(kernel, simd => (
-            Block::new(simd, (&space, 0.0), vectors, &balls, &rows[0]),
-            Group::new(simd, &space, vectors, rows[1].clone(), 0.0),
-        ));
-        if seed % 3 == 0 {
-            // Then the line is exact, and only rounding is left.
-            group.cluster.centre = block.cluster.centre;
-            group.cluster.centre[0].0[0] += apart / 8.0;
-        }
-        let [queries, points] = [&block.cluster, &group.cluster].map(|cluster| {
-            Vec::from_iter((0..cluster.count).map(|member| decoded(cluster, space.axes, member)))
-        });
-        let least = distance(&queries[0], &points[0]) / 4.0;
-        group.error = pick(random, &[0.0, 0.0, least as f32 / 4.0]);
-        let radii = Vec::from_iter(points.iter().map(|_| pick(random, &[0.5, 0.9, 1.0]) * least as f32));
-        let mut reaches =
-            Reaches { tiles: vec![Default::default(); group.cluster.len()], ..Reaches::default() };
-        let stretched = |length: f64| (length.max(0.0) as f32).next_up() * (1.0 + ROUNDING);
-        for (point, &radius) in radii.iter().enumerate() {
-            reaches.tiles[point / LANES][1].0[point % LANES] = stretched(radius.into());
-        }
-        let mut wanted = Vec::new();
-        for (query, vector) in queries.iter().enumerate() {
-            let way = random.below(2);
-            let lacking = |point: usize| {
-                distance(vector, &points[point]) - f64::from(group.error + radii[point] * way as f32)
-            };
-            let nearest = (0..points.len()).min_by(|&a, &b| lacking(a).total_cmp(&lacking(b))).unwrap();
-            let point = if random.below(50) == 0 { random.below(points.len()) } else { nearest };
-            let ways = &mut block.reaches.tiles[query / LANES];
-            (ways[way].0[query % LANES], ways[1 - way].0[query % LANES]) = (stretched(lacking(point)), NEVER);
-            wanted.push(rows[1][point]);
-        }
-        let mut are_found = vec![false; wanted.len()];
-        let mut found = |query: usize, position| {
-            assert!(
-                position != wanted[query] || !std::mem::replace(&mut are_found[query], true),
-                "seed {seed}"
-            );
-            true
+    (0..600).into_par_iter().for_each(|seed| {
+        let place = |block: &mut Cluster, group: &mut Cluster, _, apart: f32| {
+            if seed % 3 == 0 {
+                // Then the line is exact, and only rounding is left.
+                group.centre = block.centre;
+                group.centre[0].0[0] += apart / 8.0;
+            }
         };
-        with_simd!(kernel, simd => {
-            block.reaches.close(simd, &block.cluster);
-            reaches.close(simd, &group.cluster);
-            assert!(pair::may_meet(simd, &block, &group, stretched(least)), "seed {seed}");
-            Sweeper::default().sweep.run(simd, space.axes / 2, &mut block, (&group, &reaches), &mut found);
-        });
-        assert!(!are_found.contains(&false), "seed {seed} on {kernel:?}");
+        Kernel::available().into_iter().for_each(|kernel| check_pairs(seed, kernel, [8.0, 0.25], &place));
+    });
+}
+
+/// The terms of (3) then cancel to far less than their rounding. The line is exact if that member has the largest byte.
+#[test]
+fn a_fine_cluster_on_the_rim_of_a_coarse_one_loses_no_pair() {
+    (1..400).into_par_iter().filter(|seed| seed % 100 != 0).for_each(|seed| {
+        // Long radii would let the nearest pairs pass in reverse.
+        let lengths = if seed % 3 == 0 { [8.0, 0.25] } else { [0.25, 0.0] };
+        let place = |block: &mut Cluster, group: &mut Cluster, axes, _| {
+            let (fine, coarse) = if seed % 2 == 0 { (block, group) } else { (group, block) };
+            let centre = bytemuck::cast_slice::<_, f32>(&coarse.centre);
+            let largest = |member: &Vec<f64>| {
+                member
+                    .iter()
+                    .zip(centre)
+                    .map(|(value, &mean)| (value - f64::from(mean)).abs())
+                    .fold(0.0, f64::max)
+            };
+            let members = (0..coarse.count).map(|member| decoded(coarse, axes, member));
+            let rim = members.max_by(|a, b| largest(a).total_cmp(&largest(b))).unwrap();
+            let centre = bytemuck::cast_slice_mut::<_, f32>(&mut fine.centre);
+            centre.iter_mut().zip(rim).for_each(|(mean, value)| *mean = value as f32);
+            (fine.scale, fine.radius) = (SCALE_MIN, 181.0 * SCALE_MIN);
+        };
+        Kernel::available().into_iter().for_each(|kernel| check_pairs(seed, kernel, lengths, &place));
+    });
+}
+
+/// The candidates of a forward sweep, for as many queries as points on one axis, in the order given.
+fn candidates(queries: &[f32], points: &[f32], radius: f64) -> Vec<[usize; 2]> {
+    let (simd, rows) = (crate::simd::Portable, Vec::from_iter(0..queries.len() as u32));
+    let [queries, points] = [queries, points].map(|coords| Matrix { dim: 1, coords });
+    let space = space_of(points, &[0.0], 1.0);
+    let balls = vec![Ball { radius, error: 0.0, reverse_radius_max: 0.0 }; rows.len()];
+    let mut block = Block::new(simd, (&space, 0.0), queries, &balls, &rows);
+    let group = Group::new(simd, &space, points, rows, 0.0);
+    let tiles = vec![[simd.splat(0.0), simd.splat(NEVER)]; group.cluster.len()];
+    let (mut reaches, mut pairs) = (Reaches { tiles, ..Reaches::default() }, Vec::new());
+    reaches.close(simd, &group.cluster);
+    let mut found = |query: usize, position: u32| {
+        pairs.push([query, position as usize]);
+        true
     };
-    (0..600)
-        .into_par_iter()
-        .for_each(|seed| Kernel::available().into_iter().for_each(|kernel| check(seed, kernel)));
+    Sweeper::default().sweep.run(simd, space.axes / 2, &mut block, (&group, &reaches), &mut found);
+    pairs
+}
+
+/// On each side one tile stands out towards the other, and only those two match.
+#[test]
+fn the_front_is_found_in_whichever_shell_it_lies() {
+    let side = |front: usize, back: f32, ahead: f32| {
+        Vec::from_iter((0..LANES * LANES).map(|member| if member / LANES == front { ahead } else { back }))
+    };
+    for fronts in (0..LANES * LANES).map(|both| [both / LANES, both % LANES]) {
+        let mut pairs = candidates(&side(fronts[0], 0.0, 1.0), &side(fronts[1], 3.0, 2.0), 1.0);
+        pairs.retain(|pair| pair.map(|member| member / LANES) == fronts);
+        assert_eq!(pairs.len(), LANES * LANES, "shells {fronts:?}");
+    }
+}
+
+/// Every margin that is a share of a length is then 0.
+#[test]
+fn a_pair_at_the_origin_is_found_with_no_radius() {
+    assert_eq!(candidates(&[0.0], &[0.0], 0.0), [[0, 0]]);
+}
+
+/// The step between the two proofs: what a block and a group are given satisfies (1), with the share for rounding.
+#[test]
+fn reaches_cover_the_balls_the_errors_and_the_blur() {
+    let (random, dim, simd) = (&mut Random(1), 5, crate::simd::Portable);
+    let coords = cloud(random, 300, dim, dim, [1.0, 0.0]);
+    let (vectors, rows) = (Matrix { dim, coords: &coords }, Vec::from_iter(0..300));
+    let space = space_of(vectors, &[0.0; 5], 4.0);
+    let errors = Cluster::new(simd, &space, vectors, &rows, 0.0).1;
+    let own = |member: usize| f64::from(errors[member / LANES].0[member % LANES]);
+    let reach_of = |reaches: &Reaches, member: usize, way: usize| {
+        f64::from(reaches.tiles[member / LANES][way].0[member % LANES]) / f64::from(1.0 + ROUNDING)
+    };
+    let units = |length: f64| (length * ROUND_UP * f64::from(space.per_length)).min(2.0 * space::RANGE);
+    let mut length = || pick(random, &[0.0, 1e-3, 1.0, 1e3, 1e30]) * f64::from(1.5 + unit(random));
+
+    let ball = |_| Ball { radius: length(), error: length(), reverse_radius_max: f64::INFINITY };
+    let balls = Vec::from_iter(rows.iter().map(ball));
+    let block = Block::new(simd, (&space, 0.0), vectors, &balls, &rows);
+    for (query, ball) in balls.iter().enumerate() {
+        for (way, length) in [ball.radius + ball.error, ball.error].into_iter().enumerate() {
+            assert!(reach_of(&block.reaches, query, way) >= units(length) + own(query), "query {query}");
+        }
+    }
+
+    let group = Group::new(simd, &space, vectors, rows.clone(), 0.01);
+    assert!((0..300).all(|point| f64::from(group.error) >= own(point) + units(0.01)));
+    let radii = Vec::from_iter(rows.iter().map(|_| length() as f32));
+    let longest = radii.iter().copied().fold(0.0, f32::max).into();
+    let wanted = Vec::from_iter(radii.iter().map(|&radius| units(radius.into())));
+    let (has_patch, groups) = (Vec::new(), vec![group]);
+    let groups = Groups { space, groups, has_patch, queries_min: 0, block_size: 0, block_scale_min: 0.0 };
+    let (mut sweeper, all, group) = (Sweeper::default(), Radii::new(&groups, &radii), &groups.groups[0]);
+    sweeper.load(simd, &groups, group, (all.of(0, group), longest), &[]);
+    for (point, &wanted) in wanted.iter().enumerate().filter(|(_, wanted)| **wanted > 0.0) {
+        assert!(reach_of(&sweeper.reaches, point, 1) >= wanted, "point {point}");
+    }
 }
 
 /// Balls and radii that each have a point exactly on their edge.
