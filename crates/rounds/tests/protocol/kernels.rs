@@ -73,6 +73,8 @@ fn every_kernel_writes_the_same_files_of_every_kind() {
         let mut command = Command::new(std::env::current_exe().unwrap());
         command.args(["--ignored", "--nocapture", "print_fingerprints"]).stdout(Stdio::piped());
         command.env("KESTREL_KERNEL", kernel.name()).env("RAYON_NUM_THREADS", threads.to_string());
+        // One of them also sweeps whatever it can.
+        command.env("KESTREL_SWEEP", if threads == 2 { "1" } else { "0" });
         (kernel, command.spawn().unwrap())
     };
     let mut first = None;

@@ -1,9 +1,10 @@
 //! In one process each stage is told its own share of the memory, and on a cluster each attempt has its own number of
 //! threads. No two stages may have to draw the same conclusion from either.
 
-use kestrel_task::{Exchange, JobSpec, Kind, Scoring, Stage};
+use kestrel_task::{Exchange, JobSpec, Kind, Scoring, Stage, TaskId};
 
 use crate::job::{Job, deal, spec};
+use crate::shapes::{Random, Shape};
 use crate::{SHARDS, cloud_with_bot, run};
 
 const AMPLE: u64 = 1 << 32;
@@ -40,6 +41,22 @@ fn stages_that_are_told_of_different_memory_and_threads_write_the_same_bytes() {
                 assert!(job.files(kind).eq(expected.files(kind)), "{kind:?} differs");
             }
         }
+    }
+}
+
+/// In noise, a sketch has more matches than a large call allows for.
+#[test]
+fn a_match_that_must_give_up_its_large_calls_writes_the_same_bytes() {
+    let spec = JobSpec { max_replication: Some(2.0), segments: Some(1), parts: Some(1), ..spec(60, Some(3)) };
+    let mut job =
+        Job::run_through(Stage::Match, deal(&Shape::Noise.points(&mut Random(1), 4000, 24), SHARDS), spec);
+    let task = TaskId { stage: Stage::Match, index: 0 };
+    let expected = job.attempt(task, &[]).1;
+    assert!(!expected.is_empty());
+    for memory in [1 << 21, 1 << 23] {
+        job.set_memory(memory);
+        let pool = rayon::ThreadPoolBuilder::new().num_threads(1).build().unwrap();
+        assert!(pool.install(|| job.attempt(task, &[]).1) == expected, "with {memory} bytes");
     }
 }
 

@@ -413,3 +413,16 @@ fn a_sweep_of_a_light_copy_finds_what_its_walk_does() {
         assert!((0..balls.len()).all(|query| swept.row(query) == walked.row(query)), "seed {seed}");
     });
 }
+
+#[test]
+fn a_join_gives_up_once_it_has_too_many_matches_in_all() {
+    let mut queries = cloud(&mut Random(1), 3000, 24, 24, [1.0, 0.0]);
+    let points = numbered(24, queries.split_off(500 * 24));
+    let balls = [Ball { radius: f64::INFINITY, error: 0.0, reverse_radius_max: 0.0 }; 500];
+    for sizes in [EAGER, SIZES] {
+        let index = with_sizes(Index::build(points.clone()), sizes);
+        let join =
+            |total| index.join_within((&queries, &balls), &[0.0; 2500], &[], [usize::MAX, total], &|| false);
+        assert!(join(500 * 2500).is_some() && join(500 * 2500 - 1).is_none() && join(1000).is_none());
+    }
+}
