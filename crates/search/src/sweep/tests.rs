@@ -103,7 +103,7 @@ fn check_pairs(
     let dim = pick(random, &[1, 1, 2, 4, 16, 20, 24, 30, 64]);
     let (counts, flat) =
         ([0; 2].map(|_| pick(random, &[1, 15, 17, 300, 300, 900])), pick(random, &[1, 2, dim]));
-    let counts = if seed % 100 == 0 { [MEMBERS_MAX; 2] } else { counts };
+    let counts = if seed.is_multiple_of(100) { [MEMBERS_MAX; 2] } else { counts };
     let mut coords = cloud(random, counts[0] + counts[1] + 1, dim, flat, [1.0, 0.0]);
     let (shift, apart) = (coords.split_off(coords.len() - dim), pick(random, &[0.0, 0.1, 3.0, 3.0, 30.0]));
     let stretch = pick(random, &[1e-4, 0.2, 1.0, 1.0, 1.0, 5.0]);
