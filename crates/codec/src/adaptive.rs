@@ -18,61 +18,80 @@ const TABLES: usize = 9;
 /// The most plain bits that are coded in one step.
 const PLAIN_BITS_MAX: u32 = 24;
 
+/// The parts that the symbols share, beside the one that each always has.
+const SHARED: i16 = ((1 << CHANCE_BITS) - SYMBOLS) as i16;
+
+/// For each symbol, the [`Table::starts`] that give it all the shared parts.
+/// They are looked up because the compiler would compute them one entry at a time, which doubles a symbol's cost.
+static GOALS: [[i16; SYMBOLS]; SYMBOLS] = {
+    let (mut goals, mut at) = ([[0; SYMBOLS]; SYMBOLS], 0);
+    while at < SYMBOLS * SYMBOLS {
+        let (symbol, other) = (at / SYMBOLS, at % SYMBOLS);
+        goals[symbol][other] = other as i16 + if other > symbol { SHARED } else { 0 };
+        at += 1;
+    }
+    goals
+};
+
 /// The distribution of one symbol.
 #[derive(Clone, Copy)]
+#[repr(C, align(64))]
 struct Table {
-    /// The chance of all the symbols before each, less the one part that each of them always has.
-    before: [i16; SYMBOLS],
+    /// The first part of each symbol. One more entry ends the last symbol, and wraps around.
+    starts: [i16; SYMBOLS + 1],
     seen: u32,
 }
 
 impl Table {
-    const SHARED: i16 = ((1 << CHANCE_BITS) - SYMBOLS) as i16;
-
     /// Small symbols are likelier at first.
     fn new() -> Self {
-        let mut rest = Self::SHARED;
-        let before = std::array::from_fn(|_| {
-            let before = Self::SHARED - rest;
+        let (mut starts, mut rest) = ([i16::MIN; SYMBOLS + 1], SHARED);
+        for (start, symbol) in starts[..SYMBOLS].iter_mut().zip(0..) {
+            *start = SHARED - rest + symbol;
             rest -= rest / 6;
-            before
-        });
-        Self { before, seen: 8 }
+        }
+        Self { starts, seen: 8 }
     }
 
-    /// The symbol that has this part.
-    #[inline(always)]
+    /// The symbol that has this part. The compiler vectorises this, and [`Self::learn`], only in a function of its own.
+    #[inline(never)]
     fn symbol_at(&self, part: i16) -> usize {
-        let begun = array!(symbol < SYMBOLS => i16::from(self.before[symbol] + symbol as i16 <= part));
-        begun.iter().sum::<i16>() as usize - 1
+        // The sign of each difference counts a symbol that begins later.
+        let later: i16 = self.starts[..SYMBOLS].iter().map(|&start| part.wrapping_sub(start) >> 15).sum();
+        (SYMBOLS as i16 - 1 + later) as usize % SYMBOLS
     }
 
     /// Returns where a symbol's parts begin and how many they are, and then makes it likelier.
     /// Every entry moves the same share of the way to its goal. That keeps them in order, even when rounded down.
-    #[inline(always)]
+    #[inline(never)]
     fn learn(&mut self, symbol: usize) -> (u64, u64) {
-        let (start, end) = (self.before[symbol], *self.before.get(symbol + 1).unwrap_or(&Self::SHARED));
-        let inertia = self.seen.ilog2();
+        let symbol = symbol % SYMBOLS;
+        let [start, end] = [symbol, symbol + 1].map(|at| u64::from(self.starts[at] as u16));
+        let inertia = (self.seen | 1).ilog2();
         self.seen = (self.seen + 1).min(1 << MEMORY_BITS);
-        self.before = array!(other < SYMBOLS => {
-            let goal = Self::SHARED & -i16::from(other as i16 > symbol as i16);
-            self.before[other].wrapping_add(goal.wrapping_sub(self.before[other]).wrapping_shr(inertia))
-        });
-        (start as u64 + symbol as u64, (end - start) as u64 + 1)
+        for (start, goal) in self.starts.iter_mut().zip(GOALS[symbol]) {
+            *start = start.wrapping_add(goal.wrapping_sub(*start).wrapping_shr(inertia));
+        }
+        (start, end - start)
     }
 }
 
 /// The tables of the contexts so far.
 #[derive(Default)]
-struct Contexts(Vec<Table>);
+struct Contexts(Vec<[Table; TABLES]>);
 
 impl Contexts {
     #[inline(always)]
-    fn table(&mut self, context: usize, nth: usize) -> &mut Table {
-        if self.0.len() <= context * TABLES {
-            self.0.resize((context + 1) * TABLES, Table::new());
+    fn tables(&mut self, context: usize) -> &mut [Table; TABLES] {
+        if self.0.len() <= context {
+            self.begin(context);
         }
-        &mut self.0[context * TABLES + nth]
+        &mut self.0[context]
+    }
+
+    #[cold]
+    fn begin(&mut self, context: usize) {
+        self.0.resize(context + 1, [Table::new(); TABLES]);
     }
 }
 
@@ -130,10 +149,15 @@ impl NumberWriter {
     /// Adds a number below 128, each of which has a chance of its own. Those below 15 take the least time.
     #[inline(always)]
     pub fn put_small(&mut self, context: usize, class: u32) {
-        for nth in 0..class as usize / (SYMBOLS - 1) + 1 {
-            let table = self.contexts.table(context, nth);
-            let span = table.learn((class as usize - nth * (SYMBOLS - 1)).min(SYMBOLS - 1));
+        let mut rest = class as usize;
+        for nth in 0..TABLES {
+            let symbol = rest.min(SYMBOLS - 1);
+            let span = self.contexts.tables(context)[nth].learn(symbol);
             self.narrow(span, CHANCE_BITS);
+            if symbol < SYMBOLS - 1 {
+                break;
+            }
+            rest -= symbol;
         }
     }
 
@@ -219,7 +243,7 @@ impl<'a> NumberReader<'a> {
         let mut class = 0;
         for nth in 0..TABLES {
             let part = self.part(CHANCE_BITS);
-            let table = self.contexts.table(context, nth);
+            let table = &mut self.contexts.tables(context)[nth];
             let symbol = table.symbol_at(part as i16);
             let span = table.learn(symbol);
             self.narrow(span, CHANCE_BITS);
