@@ -5,7 +5,7 @@
 
 use kestrel_search::simd::widely;
 
-use crate::bits::{BitReader, BitWriter, bit_length, fold_sign, unfold_sign};
+use crate::bits::{BitReader, BitWriter, FIELD_BITS_MAX, bit_length, fold_sign, unfold_sign};
 use crate::sketch::Grid;
 
 /// The bits that tell the width of a near duplicate's differences.
@@ -48,9 +48,48 @@ impl Fields {
                 return out.put_all(differences.map(|difference| (difference, width)));
             }
         }
-        let offsets =
-            self.numbers.iter().zip(&self.starts).map(|(number, &start)| number.wrapping_sub(start));
-        out.put_all(offsets.map(|offset| u64::from(offset as u32)).zip(self.widths.iter().copied()));
+        let joined = match self.width_max() {
+            width if 8 * width <= FIELD_BITS_MAX => self.put_joined::<8>(0, out),
+            width if 2 * width <= FIELD_BITS_MAX => self.put_joined::<2>(0, out),
+            _ => 0,
+        };
+        self.put_joined::<1>(joined, out);
+    }
+
+    #[inline(always)]
+    fn width_max(&self) -> u32 {
+        self.widths.iter().fold(0, |most, &width| most.max(width))
+    }
+
+    /// Writes the numbers from `first` on, `N` in one step, while so many are left. Returns where it stopped.
+    #[inline(always)]
+    fn put_joined<const N: usize>(&self, first: usize, out: &mut BitWriter) -> usize {
+        let (numbers, rest) = self.numbers[first..].as_chunks::<N>();
+        let ranges =
+            self.starts[first..].as_chunks::<N>().0.iter().zip(self.widths[first..].as_chunks::<N>().0);
+        out.put_all(numbers.iter().zip(ranges).map(|(numbers, (starts, widths))| {
+            (0..N).fold((0, 0), |(bits, width), at| {
+                (bits | u64::from(numbers[at].wrapping_sub(starts[at]) as u32) << width, width + widths[at])
+            })
+        }));
+        self.numbers.len() - rest.len()
+    }
+
+    /// Undoes [`Self::put_joined`].
+    #[inline(always)]
+    fn take_joined<const N: usize>(&mut self, first: usize, input: &mut BitReader) -> Option<usize> {
+        let (count, (numbers, rest)) = (self.numbers.len(), self.numbers[first..].as_chunks_mut::<N>());
+        let ranges =
+            self.starts[first..].as_chunks::<N>().0.iter().zip(self.widths[first..].as_chunks::<N>().0);
+        for (numbers, (starts, widths)) in numbers.iter_mut().zip(ranges) {
+            let mut bits = input.peek()?;
+            for at in 0..N {
+                numbers[at] = starts[at].wrapping_add((bits & ((1 << widths[at]) - 1)) as i32);
+                bits >>= widths[at];
+            }
+            input.skip(widths.iter().sum());
+        }
+        Some(count - rest.len())
     }
 
     /// Reads the numbers, once the ranges are set.
@@ -62,11 +101,14 @@ impl Fields {
                 *number = last.wrapping_add(unfold_sign(input.take(width)?) as i32);
             }
         } else {
-            for ((number, start), &width) in self.numbers.iter_mut().zip(&self.starts).zip(&self.widths) {
-                *number = start.wrapping_add(input.take(width)? as i32);
-            }
+            let joined = match self.width_max() {
+                width if 8 * width <= FIELD_BITS_MAX => self.take_joined::<8>(0, input)?,
+                width if 2 * width <= FIELD_BITS_MAX => self.take_joined::<2>(0, input)?,
+                _ => 0,
+            };
+            self.take_joined::<1>(joined, input)?;
         }
-        Some(())
+        input.peek().map(drop)
     }
 }
 
