@@ -1,5 +1,7 @@
 //! Exact arithmetic on the bits of floats.
 
+use kestrel_search::simd::{LANES, Simd};
+
 /// The bits of a float32 below its exponent.
 pub const FRACTION_BITS: u32 = f32::MANTISSA_DIGITS - 1;
 
@@ -48,14 +50,15 @@ pub struct Extent {
 impl Extent {
     /// Measures one or more rows.
     #[inline(always)]
-    pub fn of(dim: usize, coords: &[f32]) -> Self {
-        let (mut lows, mut highs) = (coords[..dim].to_vec(), coords[..dim].to_vec());
+    pub fn of<S: Simd>(simd: S, dim: usize, coords: &[f32]) -> Self {
+        let mut ends = vec![[simd.splat(f32::INFINITY), simd.splat(f32::NEG_INFINITY)]; dim.div_ceil(LANES)];
         for vector in coords.chunks_exact(dim) {
-            for ((low, high), &x) in lows[..dim].iter_mut().zip(&mut highs[..dim]).zip(vector) {
-                *low = if x < *low { x } else { *low };
-                *high = if x > *high { x } else { *high };
+            for ([low, high], values) in ends[..dim.div_ceil(LANES)].iter_mut().zip(vector.chunks(LANES)) {
+                let values = simd.load(values);
+                (*low, *high) = (simd.min(values, *low), simd.max(values, *high));
             }
         }
+        let [lows, highs] = [0, 1].map(|end| ends.iter().flat_map(|ends| ends[end].0).take(dim).collect());
         let mut used = 1 << FRACTION_BITS;
         for x in coords {
             used |= x.to_bits();

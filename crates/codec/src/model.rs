@@ -171,16 +171,17 @@ impl Model {
             }
         }
         for half in 0..width.div_ceil(LANES) {
-            // Eight sums at a time keep the multipliers busy.
-            for first in (0..width.min((half + 1) * LANES)).step_by(8) {
+            // Enough sums at a time to keep the multipliers busy, but no more than fit the registers.
+            let (axes, count) = (width.min((half + 1) * LANES), if S::QUERIES >= 4 { 8 } else { 4 });
+            for first in (0..axes.next_multiple_of(8)).step_by(count) {
                 let mut sums = [Floats::default(); 8];
                 for (plain, weighted) in plain.iter().zip(&weighted) {
                     let plain: &[f32; BAND] = bytemuck::cast_ref(plain);
-                    for (sum, &value) in sums.iter_mut().zip(&plain[first..first + 8]) {
+                    for (sum, &value) in sums.iter_mut().zip(&plain[first..first + count]) {
                         *sum = simd.fused(weighted[half], simd.splat(value), *sum);
                     }
                 }
-                for (products, sum) in self.products[first..first + 8].iter_mut().zip(sums) {
+                for (products, sum) in self.products[first..first + count].iter_mut().zip(sums) {
                     products[half] = simd.add(products[half], sum);
                 }
             }

@@ -50,7 +50,7 @@ fn encode<S: Simd>(simd: S, dim: usize, coords: &[f32]) -> Vec<u8> {
     if coords.is_empty() {
         return Vec::new();
     }
-    let (mut out, extent) = (BitWriter::default(), Extent::of(dim, coords));
+    let (mut out, extent) = (BitWriter::default(), Extent::of(simd, dim, coords));
     let exponents: Vec<i32> = (0..dim).map(|axis| step_exponent(&extent, axis)).collect();
     out.reserve(5 + 8 * dim);
     out.put(extent.zero_bits.into(), 5);

@@ -23,7 +23,7 @@ const PARTS: i32 = 256;
 /// steps. Returns their bytes, and a distance that none is farther than from what [`read_rounded`] gives for it. That is measured, not assumed.
 pub fn write_rounded(dim: usize, vectors: &[f32], error: f64) -> (Vec<u8>, f64) {
     let (mut cells, mut centre, mut worst) = (vec![0; vectors.len()], vec![0.0; dim], 0.0f64);
-    let Extent { lows, highs, .. } = compiled_for!(simd, dim => Extent::of(dim, vectors));
+    let Extent { lows, highs, .. } = compiled_for!(simd, dim => Extent::of(simd, dim, vectors));
     let span =
         lows.iter().zip(highs).map(|(&low, high)| f64::from(high) - f64::from(low)).fold(0.0, f64::max);
     // Rounding moves a point by about `step * sqrt(dim / 12)`.

@@ -96,11 +96,12 @@ impl Grid {
         (cell as f32 + 0.5) * self.step()
     }
 
-    fn cells(self, values: &[f32]) -> Vec<i32> {
-        let mut cells = vec![0; values.len()];
+    /// Replaces each value by the number of its cell.
+    fn cells(self, values: Vec<f32>) -> Vec<i32> {
+        let mut cells: Vec<i32> = bytemuck::cast_vec(values);
         widely(
             #[inline(always)]
-            || cells.iter_mut().zip(values).for_each(|(cell, &x)| *cell = self.cell(x)),
+            || cells.iter_mut().for_each(|cell| *cell = self.cell(f32::from_bits(*cell as u32))),
         );
         cells
     }
@@ -143,7 +144,7 @@ pub fn squared_error(vector: &[f32], centre: &[f32]) -> f64 {
 
 /// Encodes the cells of row-major vectors, in their order. The caller stores the grid and the count.
 pub fn write_sketches(dim: usize, grid: Grid, vectors: &[f32]) -> Vec<u8> {
-    write_cells(dim, grid.cells(vectors))
+    write_cells(dim, grid.cells(vectors.to_vec()))
 }
 
 /// Fills `centres`, whose length says how many sketches were written. `None` if the bytes run out.
@@ -153,7 +154,7 @@ pub fn read_sketches(bytes: &[u8], dim: usize, grid: Grid, centres: &mut [f32]) 
 
 /// Encodes the cells of vectors in an order of its own, in about a byte less each. [`Tree::suits`] must hold.
 /// Returns the bytes, the tree, which the caller stores too, and the vectors' numbers in its order.
-pub fn write_sketch_tree(dim: usize, grid: Grid, vectors: &[f32]) -> (Vec<u8>, Tree, Vec<u32>) {
+pub fn write_sketch_tree(dim: usize, grid: Grid, vectors: Vec<f32>) -> (Vec<u8>, Tree, Vec<u32>) {
     Tree::write_cells(dim, grid.cells(vectors))
 }
 

@@ -210,6 +210,8 @@ impl Tree {
         for first in (1..self.nodes.len()).step_by(LANES) {
             let tile = &mut tile[..LANES.min(self.nodes.len() - first) * dim];
             for (node, edge) in (first..).zip(tile.chunks_exact_mut(dim)) {
+                let later = row_of((node + LANES).min(self.nodes.len() - 1));
+                [0, dim / 2, dim - 1].into_iter().for_each(|axis| simd.prefetch(&later[axis]));
                 subtract(row_of(node), row_of(self.nodes[node].parent as usize), edge);
             }
             writer.push(simd, dim, tile);

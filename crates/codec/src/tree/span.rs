@@ -4,7 +4,7 @@
 //!
 //! Any tree would do, so nothing here bears on exactness. But every processor must find the same one, so distances are whole numbers.
 
-use kestrel_search::simd::{Floats, Ints, LANES, Simd};
+use kestrel_search::simd::{Floats, Ints, LANES, Simd, first_lanes};
 
 use crate::model::{BAND, Model};
 
@@ -48,9 +48,10 @@ pub fn span<S: Simd>(simd: S, dim: usize, whitened: &[Ints], rows: &mut [u32]) -
             let norms = simd.add_ints(own_norms, simd.splat_int(norm));
             let squared = simd.sub_ints(norms, simd.add_ints(products, products));
             let squared = simd.min_ints(squared, simd.splat_int(i32::MAX >> ROW_BITS));
-            let mut keys = lanes!(lane => squared.0[lane] << ROW_BITS | place);
+            let mut keys = simd.add_ints(lanes!(lane => squared.0[lane] << ROW_BITS), simd.splat_int(place));
             if place >= first {
-                keys = lanes!(lane => if place - first < lane as i32 { keys.0[lane] } else { i32::MAX });
+                let (earlier, never) = (first_lanes((place - first) as usize + 1), simd.splat_int(i32::MAX));
+                keys = simd.select(earlier, never.as_floats(), keys.as_floats()).as_ints();
             }
             nearest = simd.min_ints(nearest, keys);
         }

@@ -105,16 +105,21 @@ impl Border {
         Self { rule, planes: [plane.clone(), plane.reversed()] }
     }
 
-    /// The error that a vector's first sketch is sent with, given its `centre`, its whole `error`, and the code of the radius that goes with it.
+    /// The depths of a vector and of its first sketch's `centre`, given the code of the radius that goes with it.
+    /// The first is never too deep, and the second never too shallow. `None` if it has no cone at any depth.
     #[inline(always)]
-    pub fn error_to_tell(&self, vector: &[f32], centre: &[f32], error: f64, radius: u32) -> f64 {
-        // Such a point has no cone at any depth.
+    pub fn depths(&self, vector: &[f32], centre: &[f32], radius: u32) -> Option<[f64; 2]> {
         if self.rule.outranks_short(radius) {
-            return error;
+            return None;
         }
-        let depth = self.planes[0].depth_inline(vector);
-        let Some(cone) = Cone::new(self.rule, depth, radius) else { return error };
-        cone.error(error, -self.planes[1].depth_inline(centre) - depth)
+        Some([self.planes[0].depth_inline(vector), -self.planes[1].depth_inline(centre)])
+    }
+
+    /// The error that this sketch is sent with, given those depths and its whole `error`.
+    #[inline(always)]
+    pub fn error_to_tell(&self, depths: Option<[f64; 2]>, error: f64, radius: u32) -> f64 {
+        let Some([depth, centre_depth]) = depths else { return error };
+        Cone::new(self.rule, depth, radius).map_or(error, |cone| cone.error(error, centre_depth - depth))
     }
 }
 
@@ -155,7 +160,8 @@ mod tests {
 
             let is_sent = rule.reversed().bound_max(other, length(radii[1])).is_some_and(|most| distance <= most);
             let whole = squared_distance(&x, &centre).sqrt() * ROUND_UP;
-            let told = Border::new(rule, &plane).error_to_tell(&x, &centre, whole, radii[0]);
+            let border = Border::new(rule, &plane);
+            let told = border.error_to_tell(border.depths(&x, &centre, radii[0]), whole, radii[0]);
             if (rule.outranks_short(radii[0]) || !is_sent) && (is_forward || !rule.is_long(radii[1])) {
                 prop_assert!(squared_distance(&centre, &y).sqrt() <= (distance + told) * ROUND_UP);
             }
@@ -166,12 +172,8 @@ mod tests {
     fn a_sideways_error_counts_for_little_far_from_the_border() {
         let plane = Separator::new(&[1.0, 0.0], &[0.0, 0.0], 0.0).unwrap();
         let told = |is_thin| {
-            Border::new(Rule::new([2.0, 0.5, 0.5], is_thin), &plane).error_to_tell(
-                &[0.45, 0.0],
-                &[0.45, 0.2],
-                0.2,
-                FINAL,
-            )
+            let border = Border::new(Rule::new([2.0, 0.5, 0.5], is_thin), &plane);
+            border.error_to_tell(border.depths(&[0.45, 0.0], &[0.45, 0.2], FINAL), 0.2, FINAL)
         };
         assert!(told(false) < 0.09 && told(true) == 0.2);
     }
