@@ -1,6 +1,7 @@
 //! Many short lists in one allocation, as in a compressed sparse row matrix.
 
 /// A list of lists.
+#[derive(Clone)]
 pub struct Ragged<T> {
     /// Where each row begins, and then where the last ends.
     starts: Vec<usize>,
@@ -40,13 +41,43 @@ impl<T> Ragged<T> {
         self.starts.push(self.values.len());
     }
 
+    /// Appends rows of these lengths, whose values lie end to end. `None` if those are not as many.
+    pub fn extend(&mut self, lengths: impl Iterator<Item = usize>, values: &[T]) -> Option<()>
+    where
+        T: Copy,
+    {
+        let mut end = self.values.len();
+        self.starts.extend(lengths.map(|length| {
+            end += length;
+            end
+        }));
+        self.values.extend_from_slice(values);
+        (end == self.values.len()).then_some(())
+    }
+
+    /// Removes all rows, and keeps their room.
+    pub fn clear(&mut self) {
+        self.starts.truncate(1);
+        self.values.clear();
+    }
+
+    /// The number of rows.
+    pub fn len(&self) -> usize {
+        self.starts.len() - 1
+    }
+
+    /// All the rows, end to end.
+    pub fn values(&self) -> &[T] {
+        &self.values
+    }
+
     /// Makes room for so many more rows and values, so that appending them copies nothing.
     pub fn reserve(&mut self, rows: usize, values: usize) {
         self.starts.reserve_exact(rows);
         self.values.reserve_exact(values);
     }
 
-    /// All the rows, end to end.
+    /// The same as [`Self::values`], to keep.
     pub fn into_values(self) -> Vec<T> {
         self.values
     }

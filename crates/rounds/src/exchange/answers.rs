@@ -102,14 +102,16 @@ impl Collector for Ranked {
         }
         let (limit, points) = (length(point.radius) * length(point.radius), receiver.points());
         let forward = candidates.iter().filter(|found| point.radius != FINAL && found.squared <= limit);
-        let copies = forward.flat_map(|found| {
-            let ids = &points.ids[points.copies(found.position as usize, k)];
-            ids.iter().map(|&id| (found.squared.to_bits(), id, lane))
+        self.forward.offer(k, |offered| {
+            for found in forward {
+                let ids = &points.ids[points.copies(found.position as usize, k)];
+                offered.extend(ids.iter().map(|&id| (found.squared.to_bits(), id, lane)));
+            }
         });
-        self.forward.offer(at, k, copies);
     }
 
     fn end(&mut self, receiver: &Receiver, block: &Block) -> Result<()> {
+        self.forward.rewind();
         self.cut_crowds(receiver.k(), block);
         self.reverse.extend(std::mem::take(&mut self.crowds.pairs));
         self.reverse.extend(receiver.nearest_hubs(block, std::mem::take(&mut self.hubs))?);
@@ -129,13 +131,13 @@ pub fn reply(
     known: &[u64],
     mut lanes: Vec<Ranked>,
 ) -> (Option<(Answers, ExactDistances)>, Vec<RemoteNeighbours>) {
-    let rows = lanes.last_mut().map_or(Vec::new(), |last| std::mem::take(&mut last.forward).into_rows());
-    let total = rows.iter().map(|row| row.len()).sum();
+    let rows = lanes.last_mut().map(|last| std::mem::take(&mut last.forward)).unwrap_or_default();
+    let total = rows.total();
     let (mut uses, mut told, mut exact) =
         (Vec::with_capacity(total), Ragged::default(), Vec::with_capacity(total));
     let (mut ids, mut id_lanes, mut places) = (Vec::new(), Vec::new(), FxHashMap::default());
-    told.reserve(rows.len(), total);
-    for nearest in rows {
+    told.reserve(block.incoming.points.len(), total);
+    rows.consume(|nearest| {
         told.push(nearest.iter().map(|&(squared, ..)| precision.bits(f64::from_bits(squared))));
         for &(squared, id, lane) in nearest.iter().rev() {
             uses.push(*places.entry(id).or_insert_with(|| {
@@ -145,7 +147,7 @@ pub fn reply(
             }));
             exact.push(f64::from_bits(squared));
         }
-    }
+    });
     let known = FxHashMap::from_iter(known.iter().zip(0u32..));
     let known = Vec::from_iter(ids.iter().map(|id| known.get(id).copied()));
     let new = Vec::from_iter(ids.iter().zip(&known).filter(|(_, place)| place.is_none()).map(|(&id, _)| id));

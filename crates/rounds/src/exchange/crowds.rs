@@ -7,7 +7,11 @@
 //! All of this follows the order of a block's points, and so does not depend on threads or memory.
 
 use super::tuning;
+use crate::ragged::Ragged;
 use crate::region::prefetch;
+
+/// The rows in one page of [`Least`].
+const PAGE_ROWS: usize = 64;
 
 /// Counts how often each position has been a candidate in one block.
 #[derive(Default)]
@@ -65,31 +69,61 @@ impl<T> Crowds<T> {
 }
 
 /// For each of a block's points, the least few values that any of the receiver's segments has offered so far.
-/// Each row is an allocation of its own, so that no row is ever held twice.
+/// The rows lie in small pages, so that few are ever held twice.
 #[derive(Default)]
 pub struct Least<T> {
-    rows: Vec<Box<[T]>>,
+    pages: Vec<Ragged<T>>,
+    /// The new rows of the page in hand, and its number.
+    filling: Ragged<T>,
+    page: usize,
     offered: Vec<T>,
 }
 
 impl<T: Copy + Ord> Least<T> {
-    /// Leaves the `count` least of the row and of these values.
+    /// Leaves the `count` least of the next point's row and of the values that `offer` appends.
     #[inline]
-    pub fn offer(&mut self, at: usize, count: usize, values: impl Iterator<Item = T>) {
-        self.rows.resize_with(self.rows.len().max(at + 1), Box::default);
+    pub fn offer(&mut self, count: usize, offer: impl FnOnce(&mut Vec<T>)) {
         self.offered.clear();
-        // The values come from nested iterators, for which this is much faster than `extend`.
-        values.for_each(|value| self.offered.push(value));
-        if !self.offered.is_empty() {
-            self.offered.extend_from_slice(&self.rows[at]);
-            self.offered.sort_unstable();
-            self.rows[at] = self.offered[..count.min(self.offered.len())].into();
+        offer(&mut self.offered);
+        if let Some(page) = self.pages.get(self.page) {
+            self.offered.extend_from_slice(page.row(self.filling.len()));
+        }
+        self.offered.sort_unstable();
+        self.filling.push(self.offered.iter().copied().take(count));
+        if self.filling.len() == PAGE_ROWS {
+            self.turn_page();
         }
     }
 
-    /// The rows, each ascending.
-    pub fn into_rows(self) -> Vec<Box<[T]>> {
-        self.rows
+    /// Ends one segment's offers, so that the next are for the first point again.
+    pub fn rewind(&mut self) {
+        self.turn_page();
+        (self.page, self.filling) = (0, Ragged::default());
+    }
+
+    fn turn_page(&mut self) {
+        match self.pages.get_mut(self.page) {
+            Some(page) => *page = self.filling.clone(),
+            None => self.pages.push(self.filling.clone()),
+        }
+        self.filling.clear();
+        self.page += 1;
+    }
+
+    /// One point's row, ascending.
+    #[inline]
+    pub fn row(&self, at: usize) -> &[T] {
+        self.pages[at / PAGE_ROWS].row(at % PAGE_ROWS)
+    }
+
+    /// How many values all the rows have.
+    pub fn total(&self) -> usize {
+        self.pages.iter().map(|page| page.values().len()).sum()
+    }
+
+    /// Gives `each` the rows in turn, and frees them as it goes.
+    pub fn consume(self, mut each: impl FnMut(&[T])) {
+        self.pages.into_iter().for_each(|page| (0..page.len()).for_each(|row| each(page.row(row))));
     }
 }
 
@@ -150,6 +184,31 @@ mod tests {
     use super::*;
 
     proptest! {
+        /// The points end before, at and after the edge of a page.
+        #[test]
+        fn a_row_has_the_least_values_of_all_segments(
+            segments in (0..3usize, 0..3usize)
+                .prop_flat_map(|(pages, spare)| vec(vec(vec(any::<u8>(), 0..4), (pages * PAGE_ROWS + spare).max(2) - 1), 1..4)),
+            count in 1..5usize,
+        ) {
+            let mut least = Least::default();
+            for rows in &segments {
+                rows.iter().for_each(|row| least.offer(count, |offered| offered.extend(row)));
+                least.rewind();
+            }
+            let mut expected = Vec::new();
+            for at in 0..segments[0].len() {
+                let mut all = Vec::from_iter(segments.iter().flat_map(|rows| rows[at].iter().copied()));
+                all.sort_unstable();
+                all.truncate(count);
+                prop_assert_eq!(least.row(at), &all);
+                expected.push(all);
+            }
+            let mut rows = Vec::new();
+            least.consume(|row| rows.push(row.to_vec()));
+            prop_assert_eq!(rows, expected);
+        }
+
         /// Distances and errors are small whole numbers, so that most comparisons tie.
         #[test]
         fn every_pair_that_may_be_listed_is_kept_or_wanted(

@@ -8,7 +8,9 @@ use kestrel_codec::{
     write_numbers, write_sketches,
 };
 use kestrel_search::{Index, Points};
-use kestrel_task::messages::{CandidateLists, ExpectedDistances, Identities, RemotePoint, RemotePoints};
+use kestrel_task::messages::{
+    CandidateLists, Code, ExpectedDistances, Identities, RemotePoint, RemotePoints,
+};
 use kestrel_task::{JobSpec, Layout};
 
 use super::stash::{stash, unstash};
@@ -80,12 +82,9 @@ impl Shortlists {
     }
 
     fn load(&mut self, stored: &CandidateLists, count: usize) -> Option<()> {
-        let mut rest = &stored.positions[..];
-        for count in read_numbers(&stored.counts, count)? {
-            let positions = rest.split_off(..count.saturating_sub(1) as usize)?;
-            self.push((count > 0).then_some(positions.iter().copied()));
-        }
-        Some(())
+        let counts = read_numbers(&stored.counts, count)?;
+        self.are_known.extend(counts.iter().map(|&count| count > 0));
+        self.positions.extend(counts.iter().map(|&count| count.saturating_sub(1) as usize), &stored.positions)
     }
 }
 
@@ -140,7 +139,7 @@ impl Incoming {
             Some(exponent) if is_stashed(context.spec, layout) => stash(dim, exponent, coords),
             grid => write_vectors(dim, grid, coords),
         };
-        let vectors = self.runs(dim).map(write).collect();
+        let vectors = self.runs(dim).map(write).map(Code).collect();
         RemotePoints {
             points: self.points,
             vectors,
@@ -169,7 +168,7 @@ impl Incoming {
         for run in stored.points.chunk_by(|a, b| a.grid == b.grid) {
             let start = self.coords.len();
             self.coords.resize(start + run.len() * dim, 0.0);
-            let (bytes, coords) = (vectors.next()?, &mut self.coords[start..]);
+            let (Code(bytes), coords) = (vectors.next()?, &mut self.coords[start..]);
             match run[0].grid {
                 Some(exponent) if is_stashed(context.spec, layout) => unstash(bytes, dim, exponent, coords)?,
                 grid => read_vectors(bytes, dim, grid, coords)?,

@@ -134,10 +134,14 @@ pub struct Ranks(#[serde(with = "raw")] pub Vec<u8>);
 
 /// What `sketch` or `send` sent, for the region's `refine` or `finish`, under the same keys as it was sent.
 pub const SENT: Channel<Outgoing> = Channel::new(Kind::Sent);
-/// The same from `refine`, keyed by the receiving task.
-pub const REFINED: Channel<Outgoing> = Channel::new(Kind::Refined);
-/// The same from `complete`.
+/// The same from `refine`, with the [`Refinements::errors`] that it told, keyed by the receiving task.
+pub const REFINED: Channel<(Outgoing, Code)> = Channel::new(Kind::Refined);
+/// The same from `complete`, without the grids.
 pub const COMPLETED: Channel<Outgoing> = Channel::new(Kind::Completed);
+
+/// The bytes of some code, which are stored in one copy.
+#[derive(Serialize, Deserialize)]
+pub struct Code(#[serde(with = "raw")] pub Vec<u8>);
 
 /// The points of one pass, as their sender remembers them.
 #[derive(Default, Serialize, Deserialize)]
@@ -174,7 +178,7 @@ pub struct Survivors(#[serde(with = "raw")] pub Vec<u8>);
 /// What `match` found, for the region's `measure`, keyed by sender.
 pub const MATCHED: Channel<RemotePoints> = Channel::new(Kind::Matched);
 /// What `measure` left, with the [`Estimates::levels`] that it told, for the region's `answer`, keyed by sender.
-pub const MEASURED: Channel<(RemotePoints, Vec<u8>)> = Channel::new(Kind::Measured);
+pub const MEASURED: Channel<(RemotePoints, Code)> = Channel::new(Kind::Measured);
 
 /// Another region's points as their receiver knows them so far, with the local points that they may pair with.
 #[derive(Serialize, Deserialize)]
@@ -182,7 +186,7 @@ pub struct RemotePoints {
     /// All about each point but its vector.
     pub points: Vec<RemotePoint>,
     /// For each run of points on one grid, their sketches, or their packed vectors.
-    pub vectors: Vec<Vec<u8>>,
+    pub vectors: Vec<Code>,
     /// Their candidates in each of the receiver's segments.
     pub lanes: Vec<CandidateLists>,
 }
@@ -276,6 +280,9 @@ pub const SHRUNK: Channel<Shrunk> = Channel::new(Kind::Shrunk);
 pub struct Shrunk {
     /// The points, with the radii that the receiver knows.
     pub sent: Outgoing,
+    /// Numbers: their [`Refinements::errors`].
+    #[serde(with = "raw")]
+    pub errors: Vec<u8>,
     /// The code of each one's shrunken radius.
     #[serde(with = "raw")]
     pub radii: Vec<u32>,
