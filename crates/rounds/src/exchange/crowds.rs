@@ -191,7 +191,7 @@ mod tests {
                 .prop_flat_map(|(pages, spare)| vec(vec(vec(any::<u8>(), 0..4), (pages * PAGE_ROWS + spare).max(2) - 1), 1..4)),
             count in 1..5usize,
         ) {
-            let mut least = Least::default();
+            let mut least = Least::<u8>::default();
             for rows in &segments {
                 rows.iter().for_each(|row| least.offer(count, |offered| offered.extend(row)));
                 least.rewind();
