@@ -47,6 +47,7 @@ Each entry records one decision: the problem, the options with their numbers, th
 | [search](search.md) | How can an exact search be fast? | Batches of queries, local axes, and integer arithmetic with a proved margin. | In outline. The next three rebuilt much of it. |
 | [dense-regions](dense-regions.md) | Why was a dense region slow, above all on AVX2? | Its bytes were too coarse, and its cells overlapped. | Yes. |
 | [join-and-planes](join-and-planes.md) | How cheap can the exchange's range join be? | Planes rule out more than boxes, but both aims were missed. | Yes. |
+| [sweep](sweep.md) | How does a join avoid boxes, planes and frames? | By sweeps between clusters of bytes: `match` is 1.4 to 1.8 times as fast, if its calls are large. | Yes. |
 | [planes-for-groups](planes-for-groups.md) | Where can the join lose more of its time? | Planes for whole groups, and k-means leaves: 0.6 of the time in a large region. | Yes. |
 | [screen](screen.md) | What is left to save on AVX2? | A first test on fewer coordinates, which sets its own width: a tenth to a seventh of the join. | Yes. |
 | [compact-blocks](compact-blocks.md) | Can a join test fewer pairs? | Sorted queries, in blocks that end at gaps: 0.80 to 0.89 of the join, and 0.95 of the home search. | Yes. |
@@ -73,6 +74,7 @@ Each entry records one decision: the problem, the options with their numbers, th
 | [etcd-load](etcd-load.md) | On what did etcd's leader use 0.6 of a core? | Idle clients' checks, renewals and probes. They now take 0.24. | Yes. |
 | [verify-at-scale](verify-at-scale.md) | How can `verify` end in 200 s on 400 machines? | A sieve in float32, relays in its join, and small shares. | No: 217 s. |
 | [verify-side-by-side](verify-side-by-side.md) | Why did `verify` take 217 s on 400 machines? | Each pass waited for a few shares. Brute force now fills the join's waits, and the cluster's own hosts are spared. | Yes: 120 s. |
+| [cheaper-passes](cheaper-passes.md) | What can the stages around the searches save? | An estimated 2 of their 23 µs a point, most of it in `refine` and `complete`. | Yes. |
 | [closing-passes](closing-passes.md) | Where does the time after `match` go? | To uneven second copies and to serial stretches. A silent old connection is now replaced. | Yes. |
 | [owner-stages](owner-stages.md) | Why do the stages after `match` take five times their CPU time? | The slowest machine ends each. They now miss the cache less, and busy nodes take no second copy. | Yes; not yet timed on a cluster. |
 

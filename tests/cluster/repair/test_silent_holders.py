@@ -265,6 +265,13 @@ def test_a_drain_counts_no_silent_holder(start_rig):
     rig.until(lambda: rig.kestrel("drain", first, check=False).returncode == 0)
 
 
+def test_a_drain_does_not_pass_a_member_that_cannot_say_whether_it_has_an_orphan(start_rig):
+    rig = start_rig(4, stall_seconds=1, lease_seconds=600)
+    with frozen(rig, "node3"):
+        refused = rig.kestrel("drain", "node3", check=False)
+    assert refused.returncode == 7 and "whether it holds an orphan" in refused.stderr, refused.stderr
+
+
 def test_a_repeated_drain_does_not_count_a_copy_that_was_bad_before_its_holder_fell_silent(start_rig):
     rig, name, first, others = with_a_stand_in(start_rig, 3, stall_seconds=1)
     armed = rig.arm("repair.before_copy", "always enospc")

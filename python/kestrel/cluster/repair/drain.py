@@ -178,7 +178,12 @@ def _check_not_undone(etcd: Etcd, node: str, mark: Entry) -> None:
 
 def _unreported_orphans(config: Config, etcd: Etcd, node: str) -> list[str]:
     """A host with notice may just have left an orphan's last copy on the node, which reports it only at its next pass."""
-    names = inventory.ask(config, {node} & membership.members(etcd).keys()).get(node) or {}
+    deadline = time.monotonic() + config.settings.stall_seconds
+    # A member that is silent may have one, so it is asked until it answers or has left.
+    while (names := inventory.ask(config, {node} & membership.members(etcd).keys()).get(node, {})) is None:
+        if time.monotonic() > deadline:
+            raise UnavailableError(f"{node} does not say whether it holds an orphan; drain it again later")
+        time.sleep(0.2)
     handed = [folder for folder in names if any(map(labels.is_from_writer, names[folder]))]
     return [
         each for each in handed if etcd.txn([*catalog.is_unclaimed(each), Absent(keys.known(each))]).succeeded
