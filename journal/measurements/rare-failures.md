@@ -102,3 +102,16 @@ the shared cluster of `test_resume.py`, the tests of scouts and of segments in `
 Tests that hold a job to its own limit on replication keep those verdicts, since the limit must hold on crowded cores too.
 
 The store's `no_scribbling_reads_as_other_data` had failed with the seeds 59, 200, 218 and 653. Their inputs are now a test of their own, which fails with the old rule for later formats.
+
+## A stall beside a resumed job on Ray
+
+`test_each_driver_goes_on_where_the_last_was_killed` failed once in a whole run of the tests, at a load of 750 on a machine that lost a sixth of its time to its host. The job was exact, and ended at 4.45 for a forecast of 1.52.
+One worker stalled for over a second in `measure`, and was taken for silent. Just after it was back, another worker's `shrink` failed while it fetched its inputs. We did not find that error's text.
+The schedule then ran the task on another node, which copied the region's index and lists, though the limit had no room for that. **This is not mended.** The likely mend is to try again where the state lies, if an attempt failed on an input whose holder had just been silent.
+
+## Whole runs of the tests
+
+| Run | Outcome |
+|---|---|
+| On `a10d0195`, beside other work, at a load of 500 to 800 | Failed. Two files were called `test_watch.py`, a page did not build, and one Ray node missed its 30 s to start. The first two are mended, and each such node now has a session of its own. |
+| With the sweep, from a fresh clone | Failed, by the stall above, and by the two files, which were renamed while it ran. |

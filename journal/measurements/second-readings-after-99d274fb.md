@@ -10,7 +10,7 @@ Each had a script, with a control that left the trigger out.
 | Find | Kind | Mended in |
 |---|---|---|
 | After a restore on drained spares, members that came back cut off from those started the old catalog, and both acknowledged. The write-off was true. Shown twice on `93060cf5`. | Wrong answer | `91780dbe` |
-| `drain` passed a node to which a host with notice had just handed an orphan's last copy. Shown twice on `93060cf5`, with maintenance at the pace of 400 nodes. | Loss | `9b27fe2e` |
+| `drain` passed a node to which a host with notice had just handed an orphan's last copy. Shown twice on `93060cf5`, with maintenance at the pace of 400 nodes. | Loss | `9b27fe2e`. A reader found that it took a timeout for an empty disk, and `drain` now waits for an answer. |
 | A feed of yesterday's rows made a good night, with a nearly empty list. | Wrong answer | `ffb4a46e` |
 | In a list of cards, a second header with a digit was a row. New since `99d274fb`. | Wrong answer | `25859b80` |
 | `12-45` was not seen as a near miss of `12-0045`. | Wrong answer | `25859b80` |
