@@ -65,7 +65,15 @@ The new code also has [the cheaper passes](cheaper-passes.md), which do not touc
 | With the sweep | 169, 162, 161 | 441, 424, 431 | 65.0, 62.7, 62.1 |
 
 So `match` is 1.8, 1.5 and 1.4 times as fast, and the jobs take 0.83, 0.86 and 0.86 of their CPU time. The aim is 0.5, and the home search is now over half of the dense job.
-With the small calls, `broad` took 0.89 and `cards` 0.96, both within the runs' spread. They were not timed again, and nothing was timed on a cluster.
+With the small calls, `broad` took 0.89 and `cards` 0.96, both within the runs' spread. They were not timed again.
+
+**On a cluster.** Thirty hosts of one core on that machine searched 12M points of `ledger`, calm and with a host lost in round three. This also has all the new rules for notice, repair and restores, whose cost we did not time apart.
+Its regions of 400,000 points gain least from the sweep. All twelve jobs had the digest `bd06cf43`, and the calm ones passed a quick `verify`.
+
+| | Calm, seconds | One lost, seconds | Its CPU µs a point | Its replication |
+|---|---|---|---|---|
+| `99d274fb` | 30.5, 27.9, 28.8 | 33.5, 33.2, 33.2 | 47.0, 44.2, 46.5 | 1.51, 1.51, 1.50 |
+| `3799f442` | 26.0, 25.2, 24.5 | 30.8, 30.2, 31.6 | 42.6, 42.0, 42.2 | 1.52, 1.54, 1.51 |
 
 ## The floor
 

@@ -114,4 +114,4 @@ The schedule then ran the task on another node, which copied the region's index 
 | Run | Outcome |
 |---|---|
 | On `a10d0195`, beside other work, at a load of 500 to 800 | Failed. Two files were called `test_watch.py`, a page did not build, and one Ray node missed its 30 s to start. The first two are mended, and each such node now has a session of its own. |
-| With the sweep, from a fresh clone | Failed, by the stall above, and by the two files, which were renamed while it ran. |
+| With the sweep, from a fresh clone | Failed, by the stall above, and by the two files, which were renamed while it ran. All else passed. The test of the stall then passed 6 of 6. |
