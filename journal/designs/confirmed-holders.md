@@ -34,6 +34,11 @@ Ingest already relied on that for its own lease. The room is about 3,500 compari
 `test_a_transaction_holds_to_every_one_of_thousands_of_comparisons` holds this against the etcd that is installed, and
 `tests/cluster/storage/test_holders.py` ingests onto 1,000 real stores. The comparisons take about 90 kB of a commit at 1,000 nodes.
 
+**Beyond 3,644 holders** etcd refused that flat list, so a job on 4,000 nodes would have failed after all its work. The vetoes now form a tree. A child gets what its
+parent leaves of the 128, so the sizes along a path add up, while the room multiplies: four levels of 16 hold 65,536 comparisons in the 64 that the outer transaction leaves.
+The request's size now binds first, at about 15,000 holders on an etcd with default limits (by arithmetic). The test goes to 8,200, since an ingest compares two keys for each holder.
+The guarantee is the same, as every comparison is still made in the one transaction. A counter of departures would have been shorter, but nobody writes one when a lease ends.
+
 **What remains.** A holder that has died, and whose lease has not yet ended, still counts. Nothing can tell that from a death just
 after the commit, which the second copy is for.
 

@@ -32,14 +32,14 @@ def test_a_transaction_takes_one_branch(etcd):
 
 
 def test_a_transaction_holds_to_every_one_of_thousands_of_comparisons(etcd):
-    """etcd takes 128, and a commit has one for each node."""
+    """etcd takes 128, and a commit has one for each node, and an ingest two."""
     revisions = {}
-    for start in range(0, 3000, 100):
+    for start in range(0, 8200, 100):
         names = [f"many/{number}" for number in range(start, start + 100)]
         revisions |= dict.fromkeys(names, etcd.txn(then=[Put(name, 0) for name in names]).revision)
     when = [Created(name, revision) for name, revision in revisions.items()]
-    for count in (128, 129, 1000, 3000):
-        for place in (0, 63, 64, 127, count // 2, count - 1):
+    for count in (128, 129, 1000, 3000, 8200):
+        for place in (0, 63, 64, 79, 80, 127, count // 2, count - 1):
             spoilt = [*when[:place], Absent(when[place].key), *when[place + 1 : count]]
             assert not etcd.txn(spoilt, [Put("t/many", "wrong")]).succeeded
             assert etcd.get("t/many") is None

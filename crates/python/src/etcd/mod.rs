@@ -26,6 +26,8 @@ const REPLY_BYTES_MAX: usize = 256 << 20;
 /// etcd's default limit on the comparisons, and on the operations, of a transaction (`--max-txn-ops`).
 /// A nested transaction may use what its parent leaves of it.
 const CLAUSES_MAX: usize = 128;
+/// The comparisons in a leaf of the tree of [`vetoes`], and the children of any other node.
+const VETO_FAN_OUT: usize = CLAUSES_MAX / 8;
 /// A lease that does not exist: etcd grants only positive ids unless a client picks its own.
 const NO_SUCH_LEASE: i64 = -1;
 
@@ -105,12 +107,12 @@ fn all<T>(clauses: Vec<Clause>, convert: fn(Clause) -> PyResult<T>) -> PyResult<
     clauses.into_iter().map(convert).collect()
 }
 
-/// Moves the comparisons that one transaction has no room for into nested transactions, 64 in each.
+/// Moves the comparisons that one transaction has no room for into a tree of nested transactions.
 ///
 /// A nested transaction cannot choose its parent's branch, but it can veto it. If its comparisons fail
 /// it puts a key under a lease that does not exist, and etcd then rejects the whole request before it
-/// applies any of it. There is room for 64 vetoes less the parent's own operations: 3,000 comparisons
-/// and more.
+/// applies any of it. The parent keeps half of [`CLAUSES_MAX`], and the other half allows a tree of
+/// four levels: 65,536 comparisons, which are more than fit in a request.
 fn vetoes(when: &mut Vec<Clause>) -> PyResult<Vec<TxnOp>> {
     if when.len() <= CLAUSES_MAX {
         return Ok(Vec::new());
@@ -121,7 +123,13 @@ fn vetoes(when: &mut Vec<Clause>) -> PyResult<Vec<TxnOp>> {
         let refusal = TxnOp::put(key, "", Some(PutOptions::new().with_lease(NO_SUCH_LEASE)));
         Ok(TxnOp::txn(Txn::new().when(all(group.to_vec(), comparison)?).or_else([refusal])))
     };
-    when.split_off(CLAUSES_MAX / 2).chunks(CLAUSES_MAX / 2).enumerate().map(veto).collect()
+    let nested = when.split_off(CLAUSES_MAX / 2);
+    let mut level = nested.chunks(VETO_FAN_OUT).enumerate().map(veto).collect::<PyResult<Vec<_>>>()?;
+    while level.len() > 1 {
+        level =
+            level.chunks(VETO_FAN_OUT).map(|children| TxnOp::txn(Txn::new().and_then(children))).collect();
+    }
+    Ok(level)
 }
 
 /// Sends each request once, to a member that has a leader. Its calls release the GIL.

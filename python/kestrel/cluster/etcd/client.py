@@ -267,7 +267,7 @@ class Etcd:
         A write that goes unanswered raises `Unknown`, or is sent again if `idempotent`. `fast` lets a
         transaction that only reads skip the Raft log: use it where no promise rests on the answer.
 
-        `when` may have a comparison for each of 3,000 nodes. Beyond 127, do not rely on `otherwise`.
+        `when` may have as many comparisons as fit in a request. Beyond 127, do not rely on `otherwise`.
         """
         assert all(clause.verb in READ_VERBS for clause in otherwise), "a fenced catalog would run it"
         if largest := self._put_that_does_not_fit([*when, *then, *otherwise]):
