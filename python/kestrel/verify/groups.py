@@ -1,6 +1,6 @@
 """Finds a result's groups of near-duplicates again, from its lists and its input, as docs/scores.md defines them.
 
-It runs in one process, and holds about 50 bytes for each near-duplicate.
+Its passes may run anywhere, but the caller holds about `BYTES_PER_NEAR_DUPLICATE` for each of those.
 """
 
 import functools
@@ -21,6 +21,7 @@ from kestrel.verify.signs import flipped
 
 #: Earlier definitions of the scores chose other anchors.
 DEFINITION_MIN = 3
+BYTES_PER_NEAR_DUPLICATE = 50
 _REPORTED_MAX = 200
 _WIDTH_TOLERANCE = 1e-5
 _FLOAT32 = np.finfo(np.float32)
@@ -46,6 +47,11 @@ class _Components:
             self._parents[numbers] = above
         return np.asarray(parents)
 
+    def forest(self) -> tuple[np.ndarray, np.ndarray]:
+        """The numbers that are no roots, and their roots."""
+        joined = np.flatnonzero(self._parents != np.arange(len(self._parents)))
+        return joined, self.roots(joined)
+
     def join(self, ones: np.ndarray, others: np.ndarray) -> None:
         """Joins each of `ones` to its counterpart."""
         with self._lock:
@@ -55,22 +61,35 @@ class _Components:
 
 
 def check_groups(
-    inputs: Sequence[Piece], results: Sequence[Piece], claims: Claims, reported: Any, spread: Spread
-) -> None:
+    inputs: Sequence[Piece],
+    results: Sequence[Piece],
+    claims: Claims,
+    reported: Any,
+    spread: Spread,
+    memory: int | None = None,
+) -> bool:
     """Raises `WrongResultError` unless the `reported` groups are the true ones. The other checks must have passed.
 
+    Give `memory` if `spread` runs in other processes. It returns False, without a verdict, if that is too little.
     `claims.k` must be the length of the lists."""
     inputs, results = ([piece for piece in pieces if piece.rows] for pieces in (inputs, results))
     power = 2 if claims.metric == "cosine" else 1
-    usual = links.usual_k_distance(functools.reduce(np.add, spread(_count_k_distances, results, claims)))
+    counts = functools.reduce(np.add, spread(_count_k_distances, results, claims))
+    usual, points = links.usual_k_distance(counts), sum(piece.rows for piece in results)
+    # The histogram leaves out zeros, and each of its bins is wholly near or not.
+    bins = (np.flatnonzero(counts).astype(np.uint32) << 16).view(np.float32)
+    near = points - counts[counts > 0][~_is_near(bins, 32**power, usual)].sum()
+    if memory and near * BYTES_PER_NEAR_DUPLICATE > memory:
+        return False
     found = spread(_near_duplicates, results, claims, 32**power, usual)
     ids, k_distances = map(np.concatenate, zip(*found, strict=True))
     ids, k_distances = ids[order := np.argsort(ids)], k_distances[order]
     components = _Components(len(ids))
-    if len(ids):
-        list(spread(_link, results, claims, ids, components))
+    for forest in spread(_link, results, claims, ids, None if memory else components) if len(ids) else ():
+        if forest:
+            components.join(*forest)
 
-    points, dim = sum(piece.rows for piece in results), next(points_of(inputs[0]))[1].shape[1]
+    (dim,) = spread(_dim, inputs[:1])
     merged_above = max(claims.k, points >> 18)
     sets, anchor_ids = [], {}
     for members in _contenders(components.roots(np.arange(len(ids))), claims.k, merged_above, dim):
@@ -85,6 +104,7 @@ def check_groups(
     anchors = {own: vectors[anchor] for own, anchor in zip(anchor_ids, wanted.tolist(), strict=True)}
     groups = _merged(sets, anchors, usual / np.float32(32**power), claims.metric)
     _compare(reported, sorted(groups, key=lambda group: (-group.points, group.id))[:_REPORTED_MAX], claims)
+    return True
 
 
 def _is_near(k_distances: np.ndarray, ratio: int, usual: np.float32) -> np.ndarray:
@@ -107,7 +127,12 @@ def _near_duplicates(piece: Piece, claims: Claims, ratio: int, usual: np.float32
 
 
 @titled("linking the near-duplicates")
-def _link(piece: Piece, claims: Claims, ids: np.ndarray, components: _Components) -> None:
+def _link(
+    piece: Piece, claims: Claims, ids: np.ndarray, shared: _Components | None
+) -> tuple[np.ndarray, ...]:
+    """Joins the sets in `shared`, or without that, returns the pairs that do."""
+    components = shared or _Components(len(ids))
+
     def find(wanted: np.ndarray) -> tuple[np.ndarray, np.ndarray]:
         places = np.searchsorted(ids, wanted := flipped(wanted, claims.is_signed)).clip(max=len(ids) - 1)
         return places, ids[places] == wanted
@@ -116,6 +141,12 @@ def _link(piece: Piece, claims: Claims, ids: np.ndarray, components: _Components
         own, is_near = find(rows.ids)
         listed, is_link = find(rows.neighbors[is_near])
         components.join(own[is_near].repeat(is_link.sum(axis=1)), listed[is_link])
+    return () if shared else components.forest()
+
+
+@titled("reading the dimension")
+def _dim(piece: Piece) -> int:
+    return int(next(points_of(piece))[1].shape[1])
 
 
 @titled("reading the anchors")

@@ -4,9 +4,10 @@ import numpy as np
 import pyarrow as pa
 import pytest
 from kestrel.cluster.catalog import keys, manifest
+from kestrel.cluster.verify import stored
 from kestrel.errors import WrongResultError
+from kestrel.verify.check import Effort
 
-from tests.known.marks import known
 from tests.local.test_verified_groups import with_bots
 
 
@@ -23,7 +24,7 @@ def scored(rig, name: str, metric: str = "euclidean") -> dict:
 def test_true_groups_pass(rig, metric):
     assert len(scored(rig, metric, metric)["duplicate_groups"]) > 5
     assert "groups of near-duplicates follow" in rig.kestrel("verify", metric, "--here").stdout
-    assert "not checked: the report's groups" in rig.kestrel("verify", metric).stdout
+    assert "groups of near-duplicates follow" in rig.kestrel("verify", metric).stdout
 
 
 @pytest.mark.parametrize("count", [1, 2])
@@ -31,11 +32,12 @@ def test_so_does_a_job_with_fewer_points_than_k(rig, count):
     rig.client.ingest(name := f"few{count}", rig.points(count))
     rig.client.run(name, name, 10, scores=True)
     rig.kestrel("verify", name, "--here")
+    rig.kestrel("verify", name)
 
 
 @pytest.mark.parametrize(
     "where",
-    [["--here"], pytest.param([], marks=known("the groups are linked in one process"))],
+    [["--here"], []],
     ids=["here", "on the nodes"],
 )
 def test_a_job_whose_report_lacks_a_group_fails(rig, where):
@@ -45,3 +47,16 @@ def test_a_job_whose_report_lacks_a_group_fails(rig, where):
     )
     wrong = rig.kestrel("verify", job, *where, check=False)
     assert wrong.returncode == WrongResultError.exit_code and "number of groups" in wrong.stderr
+
+
+def test_groups_that_do_not_fit_the_verifiers_memory_are_said_to_be_unchecked(rig):
+    members = sum(group["points"] for group in scored(rig, "large")["duplicate_groups"])
+    access = stored.Access(rig.config)
+
+    def spread(function, pieces, *arguments):
+        return (function(piece.at(access), *arguments) for piece in pieces)
+
+    before = stored.check_job(rig.config, rig.etcd, "large", Effort(quick=True), spread)
+    for memory, fits in (members, False), (10**6, True):
+        verdict = stored.check_job_groups(rig.config, rig.etcd, "large", before, spread, memory)
+        assert (verdict.has_groups, verdict.groups_unchecked) == (fits, not fits)

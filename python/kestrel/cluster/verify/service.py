@@ -177,7 +177,7 @@ def _check(context: Context, job: str, effort, spread, is_over: threading.Event)
     The join has many short passes, and brute force fills its waits. The passes that lead up to brute force go first, so
     that it can. A fault that the join finds is named only if there is no other."""
     from kestrel.cluster.verify.spread import Turn
-    from kestrel.cluster.verify.stored import check_job, check_kept_ids
+    from kestrel.cluster.verify.stored import check_job, check_job_groups, check_kept_ids
     from kestrel.verify.scans import search_input
 
     def around_the_join(function: Callable, *arguments):
@@ -194,9 +194,15 @@ def _check(context: Context, job: str, effort, spread, is_over: threading.Event)
             verdict = check_job(context.config, context.etcd, job, effort, around_the_join, _SPAN_ROWS_MAX)
             links.result()
             check_kept_ids(context.config, context.etcd, job, spread)
+            return check_job_groups(context.config, context.etcd, job, verdict, spread, _memory(context))
         finally:
             is_over.set()
-    return verdict
+
+
+def _memory(context: Context) -> int:
+    """What a verification may take of any node's."""
+    members = context.membership.members().values()
+    return int(_MEMORY_SHARE * min((member.memory for member in members), default=context.node.memory))
 
 
 def _check_links(context: Context, job: str, spread: Callable) -> None:
@@ -204,8 +210,7 @@ def _check_links(context: Context, job: str, spread: Callable) -> None:
     from kestrel.cluster.verify.stored import ScratchLost, StoredScratch, check_job_links
     from kestrel.verify.links import SHARE_ROWS
 
-    members = context.membership.members().values()
-    memory = int(_MEMORY_SHARE * min((member.memory for member in members), default=context.node.memory))
+    memory = _memory(context)
     for attempts_left in reversed(range(_JOINS_MAX)):
         folder = catalog.new_folder(_PURPOSE)
         context.etcd.txn(then=catalog.open_folder(folder, lease=context.session.id), idempotent=True)
