@@ -244,3 +244,10 @@ def _fits(result: RowReader, part: int, vectors: _Vectors) -> bool:
         if (abs(distances - stored) > slack + _TOLERANCE * stored).any():
             return False
     return True
+
+
+def vector_hashes(table: pa.Table) -> np.ndarray:
+    """A hash of 64 bits for each row's vector."""
+    vectors = matrix_of(table) + np.float32(0)  # That makes 0 of -0.
+    kind = pa.binary(vectors.shape[1] * vectors.itemsize)
+    return keys.hashes(pa.Array.from_buffers(kind, len(vectors), [None, pa.py_buffer(vectors)]))

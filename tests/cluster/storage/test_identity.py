@@ -91,6 +91,15 @@ def test_a_corrected_feed_repeats_its_ids_and_so_counts_once_or_fails_the_job(ri
     assert result.to_arrow()["row"].to_pylist() == result.to_arrow()["id"].to_pylist()
 
 
+@pytest.mark.parametrize("first_ids", [(0, 0), (5000, 5000), (0, 99)], ids=str)
+def test_feeds_whose_ranges_of_ids_overlap_lose_no_point_as_a_repeat(rig, first_ids):
+    name = "overlap-{}-{}".format(*first_ids)
+    for day, first_id in enumerate(first_ids):
+        rig.client.ingest(name, table(VECTORS[100 * day :][:100]), first_id=first_id)
+    with pytest.raises(JobFailedError, match=f"its {first_ids[1]} is another point"):
+        rig.client.run(name, name, 3, on_repeat="first")
+
+
 @pytest.mark.parametrize("suffix", [".parquet", ".npy"])
 def test_an_export_is_read_beside_feeds_that_were_numbered_from_their_first_ids(rig, tmp_path, suffix):
     name, out, late = f"read{suffix}", tmp_path / "out", np.ones((2, 4), np.float32)

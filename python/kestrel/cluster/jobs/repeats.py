@@ -56,7 +56,8 @@ class Repeats:
 
     def check_row_numbers(self) -> None:
         """Raises `JobFailedError` if some are other points, which have only the number of their row in common."""
-        refuse_distinct_points(self.reader, self._plain, self.omissions.keys())
+        if self.omissions:
+            refuse_distinct_points(self.reader, self._plain, self.mask)
 
     def _search(self, batches: Sequence[Batch], *, in_shards: bool) -> None:
         def search_here(scratch: Path) -> None:
