@@ -65,6 +65,11 @@ def register(commands) -> None:
         help="adopt a batch only for the results whose kept columns lie in it",
     )
     parser.add_argument(
+        "--with-equal-rows",
+        action="store_true",
+        help="adopt a batch although it shares vectors with another, and one of them has no ids",
+    )
+    parser.add_argument(
         "--last-copy", action="store_true", help="discard it even though there is no other copy"
     )
     parser.add_argument("--json", action="store_true")
@@ -234,7 +239,8 @@ def _orphans(arguments: argparse.Namespace) -> None:
     elif action == "discard":
         _discard(config, etcd, chosen, arguments.last_copy)
     else:
-        _adopt(config, etcd, chosen, as_dropped=arguments.as_dropped, is_named=bool(names))
+        choices = {name: getattr(arguments, name) for name in ("as_dropped", "with_equal_rows")}
+        _adopt(config, etcd, chosen, is_named=bool(names), **choices)
 
 
 def _write_off(config, etcd, hosts: list[str]) -> None:
@@ -265,7 +271,7 @@ def _discard(config, etcd, chosen: list, even_last: bool) -> None:
         print(f"Discarded {orphan.folder}, {f'the last copy of {loss}' if loss else 'a second copy'}.")
 
 
-def _adopt(config, etcd, chosen: list, *, as_dropped: bool, is_named: bool) -> None:
+def _adopt(config, etcd, chosen: list, *, is_named: bool, **choices: bool) -> None:
     """One that cannot be adopted holds up only those that would take its place in the order."""
     from kestrel.cluster.restore import adoption_order, orphans
 
@@ -279,11 +285,7 @@ def _adopt(config, etcd, chosen: list, *, as_dropped: bool, is_named: bool) -> N
             for earlier in missed.intersection(after):
                 raise ConflictError(f"{folder} was named after {earlier}, and waits for it")
             orphan = by_folder.get(folder) or orphans.describe(etcd, folder)
-            print(
-                orphans.adopt(
-                    config, etcd, orphan, as_dropped=as_dropped, is_named=is_named, ahead_of=ahead_of
-                )
-            )
+            print(orphans.adopt(config, etcd, orphan, is_named=is_named, ahead_of=ahead_of, **choices))
         except KestrelError as error:
             failures.append(error)
             missed.add(folder)

@@ -143,6 +143,8 @@ def test_nor_is_an_orphan_whose_rows_a_batch_without_ids_has(restored):
 
     assert "cannot stand beside batch b" in adopt_beside(rows[:, ::-1]).stderr
     rig.client.drop("numbered", "b")
+    assert "700 rows of batch b are in" in adopt_beside(np.c_[rows[:, 100:800], rows[:, :50] + 1]).stderr
+    rig.client.drop("numbered", "b")
     assert adopt_beside(rows + 1).returncode == 0 and len(rig.client.batches("numbered")) == 2
 
 

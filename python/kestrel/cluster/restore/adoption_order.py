@@ -74,13 +74,6 @@ def _of_dataset(
         label = by_folder[folder]
         return not (orphans.was_dropped(etcd, folder, label) or orphans.is_second_copy(etcd, label))
 
-    def stood_together(one: Batch, other: Batch) -> bool:
-        is_same_catalog = bool(one.ordinal and other.ordinal) and one.generation == other.generation
-        is_live = other.folder not in by_folder
-        return other.folder not in removed and (
-            is_same_catalog or (is_live and places.came_beside(one, other))
-        )
-
     def doubt_about(batch: Batch) -> str | None:
         if unheard and not batch.ordinal:
             return (
@@ -100,7 +93,7 @@ def _of_dataset(
                 "is adopted"
             )
         for other in (other for other in (*places.live, *others) if batch.lacks_ids or other.lacks_ids):
-            if not stood_together(batch, other) and (
+            if (other.folder in removed or not places.stood_together(batch, other)) and (
                 other.folder not in by_folder or would_join(other.folder)
             ):
                 return (

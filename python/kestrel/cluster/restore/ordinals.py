@@ -57,6 +57,11 @@ class Places:
         )
         return [other for other in adopted if other.ordinal < orphan.ordinal < other.ordinal[2:]]
 
+    def stood_together(self, orphan: Batch, other: Batch) -> bool:
+        """Whether one catalog has held both, so that its ingests have compared them. `other` may be an orphan too."""
+        is_same_catalog = bool(orphan.ordinal and other.ordinal) and orphan.generation == other.generation
+        return is_same_catalog or (other in self.live and self.came_beside(orphan, other))
+
     def came_beside(self, orphan: Batch, other: Batch) -> bool:
         """Whether a live batch had been recorded by the time of the orphan's ingest, in the same catalog.
 

@@ -14,7 +14,9 @@ import shutil
 from collections import defaultdict
 from collections.abc import Iterable, Iterator
 from dataclasses import dataclass, replace
+from functools import cache, partial
 from pathlib import Path
+from typing import TYPE_CHECKING
 
 from kestrel._native import StoreError
 from kestrel.cluster import membership
@@ -33,6 +35,9 @@ from kestrel.core.files import sync, sync_folders_above
 from kestrel.core.parallel import in_parallel
 from kestrel.core.result_format import id_type_of
 from kestrel.errors import ConflictError, DataLostError, NotFoundError, UnavailableError
+
+if TYPE_CHECKING:
+    import pyarrow as pa
 
 _START_OR_RETIRE = (
     "start every host, and adopt again; for one that is gone for good, `kestrel orphans write-off HOST`, "
@@ -83,12 +88,14 @@ def adopt(
     as_dropped: bool = False,
     is_named: bool = True,
     ahead_of: tuple[int, ...] = (),
+    with_equal_rows: bool = False,
 ) -> str:
     """Makes it the batch or the committed job that it was, and returns what to tell the operator.
 
     It takes the place of a record whose files are gone, and never of one that can be read. With `as_dropped`,
     a batch joins no dataset, and serves only the results whose kept columns lie in it.
     A batch that has been dropped, or a copy of one, joins its dataset only if it `is_named` by the operator.
+    One that shares a vector with a batch, where no job could tell a repeat, joins it only `with_equal_rows`.
     For `ahead_of`, see `Places.for_orphan`.
     Repair then sees to its second copies.
     """
@@ -120,7 +127,7 @@ def adopt(
     if catalog.is_recorded(etcd, folder, records := sorted(label.value["records"])):
         _record(etcd, folder, manifest, [], catalog.seal_folder(folder, manifest, records))
         return f"Adopted {manifest.owner}, of which the catalog had lost only the list of files."
-    return _adopt_batch(config, etcd, *batch_in(label.value), manifest, as_dropped, ahead_of)
+    return _adopt_batch(config, etcd, *batch_in(label.value), manifest, as_dropped, ahead_of, with_equal_rows)
 
 
 def _adopt_batch(
@@ -131,6 +138,7 @@ def _adopt_batch(
     manifest: Manifest,
     as_dropped: bool,
     ahead_of: tuple[int, ...],
+    with_equal_rows: bool,
 ) -> str:
     folder = batch.folder
     twin = None if as_dropped else _whole_twin(config, etcd, dataset, batch, manifest)
@@ -178,6 +186,8 @@ def _adopt_batch(
         )
     if conflicts and not _is_whole(config, membership.members(etcd), folder, manifest.files):
         raise DataLostError(f"a file of {folder} is corrupt, so it takes no other batch's place")
+    if not with_equal_rows:
+        _refuse_equal_rows(config, etcd, dataset, batch, manifest, {each.folder for each in conflicts})
     # The orphan stops the dataset's jobs until it is recorded, so none can run between these two steps.
     datasets.drop_exactly(etcd, dataset, conflicts)
     ordinals.place_later_ingests(etcd, dataset)
@@ -190,26 +200,57 @@ def _adopt_batch(
     return f"Adopted {manifest.owner}{f', in place of {names}, whose files are gone' if conflicts else ''}."
 
 
-def _candidate(config: Config, etcd: Etcd, batch: Batch, manifest: Manifest) -> admission.Candidate:
-    def fetch(folder: str, file: DurableFile) -> bytes:
+def _refuse_equal_rows(
+    config: Config, etcd: Etcd, dataset: str, batch: Batch, manifest: Manifest, leaving: set[str]
+) -> None:
+    """Compares an orphan's vectors with those of each batch that it has never stood beside, if either lacks ids."""
+    live = [each for each in datasets.batches_so_far(etcd, dataset) if batch.lacks_ids or each.lacks_ids]
+    if not (suspects := {each.folder for each in live} - leaving):
+        return
+    import numpy as np
+
+    from kestrel.results.own_points import vector_hashes
+
+    def hashes(of: Batch) -> Iterator[np.ndarray]:
+        return map(vector_hashes, _vectors(_contents(config, etcd, manifest, batch, of, shards=True)))
+
+    places, own = ordinals.Places(etcd, dataset), cache(lambda: np.unique(np.concatenate([*hashes(batch)])))
+    for other in (each for each in places.live if each.folder in suspects):
+        if was_removed(etcd, other.folder) or not places.stood_together(batch, other):
+            found = (own()[np.searchsorted(own()[:-1], theirs)] == theirs for theirs in hashes(other))
+            if equal := sum(map(np.count_nonzero, found)):
+                raise ConflictError(
+                    f"{equal:,} rows of batch {other.name} are in {manifest.owner} too, and would count twice, since "
+                    f"one of the two has no ids: {_drop(dataset, other)}, or discard {batch.folder}; "
+                    "if they are other points that only look the same, adopt it with --with-equal-rows"
+                )
+
+
+def _contents(
+    config: Config, etcd: Etcd, manifest: Manifest, orphan: Batch, of: Batch, shards: bool = False
+) -> Iterator[bytes]:
+    """The shards or the kept files of a live batch, or of the `orphan` that has `manifest`."""
+    client, files = (
+        config.store_client(),
+        manifest.files if of is orphan else _files_on_disks(config, etcd, of, shards),
+    )
+    for file in (file for file in files if is_shard(file) == shards):
         if not (holders := membership.present(file.nodes, membership.stores(etcd, file.nodes))):
-            raise UnavailableError(f"no holder of a part of {folder} is up: {_START_OR_RETIRE}")
+            raise UnavailableError(f"no holder of a part of {of.folder} is up: {_START_OR_RETIRE}")
         try:
-            return client.get([holder.peer for holder in holders], file.path(folder), file.checksum)
+            yield client.get([holder.peer for holder in holders], file.path(of.folder), file.checksum)
         except StoreError as error:
-            raise explain(f"cannot compare {folder} with the other batches", [error]) from None
+            raise explain(f"cannot compare {of.folder} with the other batches", [error]) from None
 
-    def contents(other: Batch, shards: bool = False) -> Iterator[bytes]:
-        files = manifest.files if other is batch else _files_on_disks(config, etcd, other, shards)
-        return (fetch(other.folder, file) for file in files if is_shard(file) == shards)
 
+def _candidate(config: Config, etcd: Etcd, batch: Batch, manifest: Manifest) -> admission.Candidate:
     def has_rows_of(other: Batch) -> bool:
         if batch.points != other.points or batch.lacks_ids == other.lacks_ids:
             return False
         bare, declared = (batch, other) if batch.lacks_ids else (other, batch)
         return bare.keyed_digest == _digest_of_vectors(contents(declared, shards=True))
 
-    client = config.store_client()
+    contents = partial(_contents, config, etcd, manifest, batch)
     return admission.Candidate(
         batch,
         by_position=True,
@@ -222,14 +263,20 @@ def _candidate(config: Config, etcd: Etcd, batch: Batch, manifest: Manifest) -> 
 def _digest_of_vectors(shards: Iterable[bytes]) -> str:
     """The `keyed_digest` of a batch that `lacks_ids`, and has the vectors of these stored shards."""
     import numpy as np
-    import pyarrow as pa
-    import pyarrow.parquet as pq
 
     from kestrel.io.inputs import from_memory
 
-    tables = (pq.ParquetFile(pa.BufferReader(shard)).read(["vector"]) for shard in shards)
-    digests = (from_memory(table).digest_under(0, np.zeros(len(table), np.uint64)) for table in tables)
+    digests = (
+        from_memory(table).digest_under(0, np.zeros(len(table), np.uint64)) for table in _vectors(shards)
+    )
     return f"{sum(digests) % 2**128:032x}"
+
+
+def _vectors(shards: Iterable[bytes]) -> Iterator["pa.Table"]:
+    import pyarrow as pa
+    import pyarrow.parquet as pq
+
+    return (pq.ParquetFile(pa.BufferReader(shard)).read(["vector"]) for shard in shards)
 
 
 def _files_on_disks(config: Config, etcd: Etcd, batch: Batch, shards: bool) -> list[DurableFile]:
