@@ -19,8 +19,10 @@ import shutil
 import subprocess
 import sys
 import threading
+import time
 from collections.abc import Iterator, Mapping, Sequence
-from logging.handlers import QueueHandler, QueueListener
+from functools import cache
+from logging.handlers import QueueHandler
 from pathlib import Path
 
 from kestrel import _native
@@ -30,6 +32,8 @@ from kestrel.core.files import write_private
 from kestrel.core.system import Process
 
 LOG_BYTES_MAX = 16 << 20
+#: How long a process that ends waits for its log.
+_LAST_LINES_SECONDS = 2
 _LOG_FORMAT = logging.Formatter("%(asctime)s %(levelname)s %(name)s: %(message)s")
 #: Ray's processes stop while a write to their log waits, and the whole cluster may depend on this host's.
 _LOGGED_OFF_THE_DISK = ("head", "launcher", "raylet")
@@ -201,15 +205,10 @@ class ProcessRegistry:
 def log_to_stderr(*, without_waiting: bool = False) -> None:
     """Sends Kestrel's log to stderr, and ignores failures to write it, as on a full disk.
 
-    `without_waiting` leaves the writing to a thread of its own, for a process that must go on beside a stuck disk.
+    `without_waiting` leaves the writing to other processes, for a process that must go on beside a stuck disk.
     """
-    handler = logging.StreamHandler(sys.stderr)
+    handler = _written_behind("exec cat >&2") if without_waiting else logging.StreamHandler(sys.stderr)
     handler.setFormatter(_LOG_FORMAT)
-    if without_waiting:
-        writer = QueueListener(queue.SimpleQueue(), handler)
-        writer.start()
-        atexit.register(writer.stop)
-        handler = QueueHandler(writer.queue)
     logger = logging.getLogger("kestrel")
     logger.handlers, logger.propagate = [handler], False
     logger.setLevel(logging.INFO)
@@ -217,16 +216,38 @@ def log_to_stderr(*, without_waiting: bool = False) -> None:
 
 
 def copy_log(logger: logging.Logger, path: Path) -> None:
-    """Has `logger` also append to another process's log, from a thread of its own, since that disk may be stuck."""
-    lines: queue.SimpleQueue[logging.LogRecord] = queue.SimpleQueue()
+    """Has `logger` also append to another process's log, without waiting, since that disk may be stuck."""
+    handler = _written_behind('exec cat 2>/dev/null >>"$0"', str(path))
+    handler.setFormatter(_LOG_FORMAT)
+    logger.addHandler(handler)
+
+
+def _written_behind(*script: str) -> logging.Handler:
+    """Hands its lines to a shell that runs `script`, and waits only briefly for that as this process ends.
+
+    A process cannot end, even if it is killed, while one of its own threads waits for a frozen disk.
+    """
+    records: queue.SimpleQueue[logging.LogRecord | None] = queue.SimpleQueue()
 
     def write() -> None:
-        with contextlib.suppress(OSError), open(path, "a", buffering=1) as file:
-            while True:
-                print(_LOG_FORMAT.format(lines.get()), file=file)
+        while all(batch := [records.get(), *(records.get() for _ in range(records.qsize()))]):
+            hand_on(batch)
+        hand_on(batch)
 
-    threading.Thread(target=write, name="log", daemon=True).start()
-    logger.addHandler(QueueHandler(lines))
+    def hand_on(batch: list[logging.LogRecord | None]) -> None:
+        if text := "".join(f"{record.msg}\n" for record in batch if record).encode(errors="replace"):
+            with contextlib.suppress(OSError):
+                subprocess.run(["/bin/sh", "-c", *script], input=text, stdout=subprocess.DEVNULL, check=False)
+
+    (writer := threading.Thread(target=write, name="log", daemon=True)).start()
+    atexit.register(lambda: writer.join(_end_of_logging() - time.monotonic()))
+    atexit.register(records.put, None)
+    return QueueHandler(records)
+
+
+@cache
+def _end_of_logging() -> float:
+    return time.monotonic() + _LAST_LINES_SECONDS
 
 
 def confine(config: Config, node: str) -> list[int]:

@@ -1,10 +1,14 @@
 """A host with notice leaves only once a host that stays has read each of its files back, and nobody relies on it meanwhile."""
 
+import fcntl
 import itertools
+import logging
 import os
 import re
 import signal
 import subprocess
+import sys
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from kestrel.cluster import membership
@@ -12,7 +16,7 @@ from kestrel.cluster.catalog.copies import Overtaken
 from kestrel.cluster.disk import Disk
 from kestrel.cluster.host.supervisor import request_node
 from kestrel.cluster.processes import ProcessRegistry
-from kestrel.cluster.repair import disk_probe, drain
+from kestrel.cluster.repair import disk_probe, drain, last_copies
 from kestrel.cluster.repair.repair import Repair
 from kestrel.errors import UnavailableError
 
@@ -20,6 +24,7 @@ from tests.cluster.conftest import PATIENCE_SECONDS
 from tests.cluster.etcd.test_etcd_members import crash
 from tests.cluster.repair.test_maintenance import copy_list, impatient, plant
 
+LOG = logging.getLogger(__name__)
 FIRST_IDS = itertools.count(0, 1000)
 
 
@@ -67,6 +72,39 @@ def test_a_corrupt_copy_on_a_node_that_answers_does_not_count(stored):
     assert give_notice(rig, first).wait(PATIENCE_SECONDS)
     others = [rig.path(node, name) for node in rig.listed()[name] if node != first]
     assert rig.path(first, name).read_bytes() in [path.read_bytes() for path in others if path.exists()]
+
+
+def test_a_receiver_whose_disk_is_stuck_holds_up_no_file(stored, monkeypatch):
+    """The test does the supervisor's part, so that it need not wait for a share of the rig's long notice."""
+    rig, name, first, second, _ = stored
+    monkeypatch.setattr(last_copies, "_LATE_SHARE", 1e-4)
+    rig.path(second, name).unlink()
+    staying = membership.members(rig.etcd).copy()
+    files, here = last_copies.LastCopies(rig.config, rig.config.nodes[first], LOG), staying.pop(first)
+    rig.arm("store.write")
+    with ThreadPoolExecutor(1) as pool:
+        passing = pool.submit(files.hand_over, rig.etcd, lambda: staying, here)
+        stuck = rig.caught("store.write")
+        try:
+            passing.result(PATIENCE_SECONDS)
+        finally:
+            stuck.unlink()
+    assert not files.risk and any(rig.path(node, name).exists() for node in staying)
+
+
+def test_a_host_ends_although_its_log_takes_nothing(stored):
+    rig, _, first, *_ = stored
+    crash(rig.cluster, host := rig.config.nodes[first].host)
+    reading, writing = os.pipe()
+    os.write(writing, bytes(fcntl.fcntl(writing, fcntl.F_GETPIPE_SZ)))
+    command = [sys.executable, "-m", "kestrel", "host", "--name", host, "--cluster", rig.cluster.file]
+    supervisor = subprocess.Popen(command, stderr=writing, start_new_session=True)
+    try:
+        rig.until(lambda: registry_of(rig, first).find(first))
+        supervisor.terminate()
+        assert supervisor.wait(PATIENCE_SECONDS) == 0
+    finally:
+        os.close(reading), os.close(writing)
 
 
 def test_a_hand_over_outlasts_a_silence_of_etcd(stored):

@@ -34,7 +34,7 @@ from kestrel.cluster.processes import ProcessRegistry, log_to_stderr
 from kestrel.cluster.repair.notice import Notice
 from kestrel.cluster.restore import enrolment
 from kestrel.core.background import keep_running
-from kestrel.core.system import allow_many_connections
+from kestrel.core.system import Process, allow_many_connections
 from kestrel.errors import ConflictError
 
 log = logging.getLogger(__name__)
@@ -66,6 +66,13 @@ def this_host(config: Config) -> str:
 def request_node(registry: ProcessRegistry, node: str) -> None:
     """Asks the supervisor to start a node: only in the supervisor's session can its worker join its group."""
     (registry.folder / f"{node}.wanted").touch()
+
+
+def _wait_for_all(processes: list[Process], seconds: float) -> None:
+    """They share the time, since none that writes to a frozen disk can end."""
+    deadline = time.monotonic() + seconds
+    for process in processes:
+        process.wait(max(0.0, deadline - time.monotonic()))
 
 
 class HostSupervisor:
@@ -202,15 +209,19 @@ class HostSupervisor:
         nodes = [process for process, notes in found if "leaving" not in notes]
         for process in nodes:
             process.signal(signal.SIGINT, alone=True)
-        for process in nodes:
-            process.wait(3)
+        _wait_for_all(nodes, 3)
         for name in RAY_PROCESSES:
             registry.kill(name)
         if etcd := registry.find("etcd"):
             etcd.signal(signal.SIGTERM)  # It hands over its leadership.
             etcd.wait(3)
-        for name, process in registry.running():
-            if name != "supervisor" and (name not in self._nodes or process in nodes):
-                process.kill()
+        rest = [
+            process
+            for name, process in registry.running()
+            if name != "supervisor" and (name not in self._nodes or process in nodes)
+        ]
+        for process in rest:
+            process.signal()
+        _wait_for_all(rest, 10)
         if self._linger:
             shutil.rmtree(registry.folder, ignore_errors=True)

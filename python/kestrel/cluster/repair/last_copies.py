@@ -13,6 +13,7 @@ import threading
 import time
 from collections import defaultdict
 from collections.abc import Callable, Iterator
+from functools import partial
 from pathlib import Path
 from typing import Any, NamedTuple
 
@@ -21,7 +22,7 @@ from kestrel.cluster.catalog import keys
 from kestrel.cluster.catalog.copies import CopyList, Overtaken, relying_on
 from kestrel.cluster.catalog.manifest import DurableFile, Manifest
 from kestrel.cluster.config import CATALOG_ID_FILE, Config, Node
-from kestrel.cluster.copy_check import ONE_COPY, CopyCheck, Verdict
+from kestrel.cluster.copy_check import CopyCheck, Verdict
 from kestrel.cluster.disk import Disk
 from kestrel.cluster.errors import ConfigError
 from kestrel.cluster.etcd import Etcd, Get
@@ -30,11 +31,14 @@ from kestrel.cluster.membership import present
 from kestrel.cluster.redundancy import Redundancy
 from kestrel.cluster.repair import health
 from kestrel.cluster.restore import labels
+from kestrel.core.hedging import Hedging
 from kestrel.core.parallel import FILES_AT_ONCE
 from kestrel.runtime.member import Member
 
-#: The shares of the notice for which another host's read, and its write, are waited for. A stuck disk would take all of it.
-_READ_SHARE, _WRITE_SHARE = 0.2, 0.5
+#: A host that has not read or taken a file in this share of the notice may have a stuck disk, so others are asked too.
+_LATE_SHARE = 0.1
+#: Beyond that it has the time that the files in flight need at this speed, or hedging would clog a slow link.
+_LINK_BYTES_PER_SECOND = 100e6
 #: After so long it looks again at which files are the most urgent, since more hosts may have got notice.
 _ROUND_SECONDS = 1.0
 #: A file is in memory while it is sent, so few large ones go at once. Those few fill a link.
@@ -108,7 +112,7 @@ class LastCopies:
             self._note_risk([each.path for each in unsafe])
             if not (due := [each for each in unsafe if each in untried]):
                 return
-            answering = {node for node in staying() if not sender.check.is_silent(node)}
+            answering = {node for node, member in staying().items() if sender.is_answering(member)}
             _for_one_round(make_safe, sorted(due, key=lambda each: len(answering & {*each.file.nodes})))
         if shelf.unreadable:
             self._note_risk(shelf.unreadable)
@@ -198,38 +202,54 @@ class _Sender:
         self, etcd: Etcd, client: _native.StoreClient, seconds: float, shelf: _Shelf, log: logging.Logger
     ) -> None:
         self._etcd, self._shelf, self._log = etcd, shelf, log
-        self._writer = client.impatient(timeout=_WRITE_SHARE * seconds)
-        self.check = CopyCheck(client.impatient(timeout=_READ_SHARE * seconds))
+        self._writer, self._late_seconds = client.impatient(timeout=seconds / 2), _LATE_SHARE * seconds
+        self.check, self._hedging = CopyCheck(self._writer), Hedging[Member]()
         #: Each folder with a node that has been given its label and mark.
         self._introduced: set[tuple[str, Member]] = set()
         self._large = threading.Semaphore(_LARGE_AT_ONCE)
 
+    def is_answering(self, node: Member) -> bool:
+        return not (self.check.is_silent(node.name) or self._hedging.is_late(node))
+
     def find_keeper(self, each: _Held, staying: dict[str, Member], here: Member | None) -> Member | None:
         """A node that has read the file back, if need be once it was sent there. Raises `StoreError` for this disk alone."""
         folder, file, _ = each
-        for holder in self.check.good_holders(present(file.nodes, staying), folder, file, ONE_COPY):
-            if not each.is_orphan or self._give(holder, each):
-                return holder
-        takers = random.sample(list(staying.values()), len(staying))
-        targets = Redundancy.of(takers).targets([here] if here else [], takers)
-        if not any(map(self.check.may_take, targets)):
-            return None
-        with self._large if self._shelf.disk.size(each.path) > _LARGE_BYTES else contextlib.nullcontext():
-            return self._send(each, targets)
+        holders, listed, sent = present(file.nodes, staying), None, set()
 
-    def _send(self, each: _Held, targets: list[Member]) -> Member | None:
-        folder, file, _ = each
-        listed = None if each.is_orphan else CopyList.read(self._etcd, folder, file)
-        data = self._shelf.disk.read(each.path, file.checksum)
-        for target in filter(self.check.may_take, targets):
-            if listed and target.name in listed.copies.leaving:
-                continue
-            if self._give(target, each, data) and self.check.read_back(target, folder, file) is Verdict.YES:
-                if listed:
-                    listed.add(target)
-                self._log.info("copied %s to %s", each.path, target.name)
-                return target
-        return None
+        def keeps(node: Member, data: bytes | None = None) -> bool:
+            if data is not None:
+                if not (self.check.may_take(node) and self._give(node, each, data)):
+                    return False
+                sent.add(node)
+            is_good = self.check.read_back(node, folder, file) is Verdict.YES
+            return is_good and (not each.is_orphan or self._give(node, each))
+
+        def offers(stack: contextlib.ExitStack) -> Iterator[tuple[Member, Callable[[], bool]]]:
+            nonlocal listed
+            late = list(filter(self._hedging.is_late, holders))
+            yield from ((holder, partial(keeps, holder)) for holder in holders if holder not in late)
+            takers = random.sample(list(staying.values()), len(staying))
+            targets = Redundancy.of(takers).targets([here] if here else [], takers)
+            if targets := list(filter(self.check.may_take, targets)):
+                if self._shelf.disk.size(each.path) > _LARGE_BYTES:
+                    stack.enter_context(self._large)
+                listed = None if each.is_orphan else CopyList.read(self._etcd, folder, file)
+                data = self._shelf.disk.read(each.path, file.checksum)
+                for target in sorted(targets, key=self._hedging.is_late):
+                    if not (listed and target.name in listed.copies.leaving):
+                        yield target, partial(keeps, target, data)
+            yield from ((holder, partial(keeps, holder)) for holder in late)
+
+        in_flight = file.size * (_LARGE_AT_ONCE if file.size > _LARGE_BYTES else FILES_AT_ONCE)
+        with contextlib.ExitStack() as stack:
+            keeper = self._hedging.first(
+                offers(stack), self._late_seconds + in_flight / _LINK_BYTES_PER_SECOND
+            )
+        if keeper and keeper in sent:
+            if listed:
+                listed.add(keeper)
+            self._log.info("copied %s to %s", each.path, keeper.name)
+        return keeper
 
     def _give(self, target: Member, each: _Held, data: bytes | None = None) -> bool:
         """The label and the mark go first, or the target's collector might take the file for garbage."""
