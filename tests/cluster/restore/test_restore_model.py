@@ -8,7 +8,7 @@ functions of `kestrel.cluster.etcd.cold_start`. The model supplies the world aro
 - A catalog acknowledges whenever two of its voters run, which is the most that etcd and the nodes would allow.
 - The operator restores at any moment, on any host, and names in `--without` the hosts that are off.
   They are written off where that is needed, and yet may return at once from the first restore. During a second they stay off, as docs/recovery.md demands.
-- Spare hosts may be retired. Where a disk may be spoiled too, the operator restores only with two hosts that are not retired.
+- Spare hosts may be retired.
 - Logs all end at the same place: `test_quorum.py` varies those. States that differ only in names count as one.
 """
 
@@ -143,15 +143,14 @@ def events(world: World, restores: int, spoiled_disks: int) -> Iterator[tuple[st
             step(world.names, world.grown, me, host, ((me, reports[me]), *heard)) for heard in subsets
         } - {host}:
             yield "step", world.with_host(index, **after._asdict())
-        if world.latest < FOUNDED + restores and may_restore(me, reports, world, spoiled_disks):
+        if world.latest < FOUNDED + restores and may_restore(me, reports, world):
             yield "restore", restore(world, index, reports)
 
 
-def may_restore(me: str, reports: dict[str, Report], world: World, spoiled_disks: int) -> bool:
+def may_restore(me: str, reports: dict[str, Report], world: World) -> bool:
     if not world.retired or len(world.names) - len(reports) < 2:
         return True
-    has_witnesses = not spoiled_disks or len(reports.keys() - world.retired) >= 2
-    return has_witnesses and me in cold_start.founders(reports, world.retired)
+    return me in cold_start.founders(reports, world.retired)
 
 
 def restore(world: World, index: int, reports: dict[str, Report]) -> World:
@@ -266,3 +265,8 @@ def test_the_model_finds_that_four_hosts_of_five_are_not_enough(monkeypatch):
         cold_start, "_cannot_be_replaced", lambda ranked, heard: len(heard) > 3 or rule(ranked, heard)
     )
     assert explore(hosts=5, restores=1, spoiled_disks=0)[0]
+
+
+def test_the_model_finds_a_restore_of_which_only_one_awaited_host_knows(monkeypatch):
+    monkeypatch.setattr(cold_start, "founders", lambda able, retired: [*able.keys() - retired])
+    assert explore(hosts=5, restores=1, spoiled_disks=1, retired=1)[0]

@@ -2,6 +2,7 @@
 
 import json
 import shutil
+from functools import partial
 
 import pytest
 from kestrel.cluster import web
@@ -147,10 +148,11 @@ def test_no_word_allows_a_restore_on_retired_hosts_alone(start_cluster, tmp_path
     until(lambda: all(RetiredHosts(cluster.config, host).read() == NEW for host in NEW))
     take_away(cluster, *OLD)
     cluster.kestrel("etcd", "write-off", *OLD)
-    refused = cluster.kestrel("restore", tmp_path / "backup", "--name=host3", "--without", *OLD, check=False)
-    assert refused.returncode == 3 and "start one that is not drained" in refused.stderr, refused.stderr
-
-    start_hosts(cluster, "host0")  # With an empty disk.
-    until(lambda: ask_hosts(cluster.config, ["host0"]))
-    restore_without(cluster, tmp_path / "backup", "host0", OLD[1:])
+    for founder, off, fresh in ("host3", OLD, "host0"), ("host0", OLD[1:], "host1"):
+        command = "restore", tmp_path / "backup", f"--name={founder}", "--without", *off
+        refused = cluster.kestrel(*command, check=False)
+        assert refused.returncode == 3 and "two control hosts that are not drained" in refused.stderr
+        start_hosts(cluster, fresh)  # With an empty disk.
+        until(partial(ask_hosts, cluster.config, [fresh]))
+    restore_without(cluster, tmp_path / "backup", "host0", OLD[2:])
     cluster.kestrel("datasets")

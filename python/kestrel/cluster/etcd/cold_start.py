@@ -98,9 +98,13 @@ def successors(
 def founders(able: Mapping[str, Report], retired: Collection[str]) -> list[str]:
     """Those of the `able` hosts from which members that return would hear of a restore before they start.
 
-    They wait for a retired host only if it is a member too.
+    They wait for a retired host only if it is a member too. One other host is too few, since a retired one could be
+    its second voter, and its own disk could forget.
     """
-    return [name for name in able if name not in retired] or [name for name in able if able[name].is_voter]
+    awaited = [name for name in able if name not in retired or able[name].is_voter]
+    if retired and len(awaited) < 2:
+        return []
+    return [name for name in awaited if name not in retired] or awaited
 
 
 def newest(reports: dict[str, Report]) -> Report:

@@ -55,7 +55,7 @@ log = logging.getLogger(__name__)
 
 #: Of a transaction's 128.
 _READS_AT_ONCE = 100
-_NO_FOUNDER = "start one that is not drained, or all but one, with empty disks if need be, and restore there"
+_NO_FOUNDER = "start two control hosts that are not drained, with empty disks if need be, and restore on one"
 _INTERRUPTED = (
     "the catalog was restored from a backup made while it ran; see `kestrel orphans`, or run it again"
 )
@@ -144,7 +144,7 @@ def restore(config: Config, host: str, source: Path, without: Sequence[str], ove
     fit = founders({name: report for name, report in reports.items() if name not in without}, retired)
     if len(off) >= write_offs.VOTERS_MIN and host not in fit:
         remedy = f"restore on {fit[0]}" if fit else _NO_FOUNDER
-        raise InputError(f"{host} is drained, so the hosts that are off would not wait for it: {remedy}")
+        raise InputError(f"the hosts that are off would wait for no drained host if they came back: {remedy}")
     latest = latest_generation(reports)
     racks = {each.name: each.rack for each in config.control_hosts if each.name not in retired - {host}}
     hosts = successors(reports, host, [each.name for each in config.control_hosts], without, racks, retired)
