@@ -160,10 +160,13 @@ def test_ids_that_pandas_left_in_the_metadata_are_not_replaced(name, way):
 
 
 COUNTERS = [np.arange(ROWS), np.arange(1.0, ROWS + 1), np.random.default_rng(0).permutation(ROWS) + 1000]
+COUNTERS += [10 * COUNTERS[2], np.arange(ROWS) + np.arange(ROWS) // 7 * 50]
 
 
 @pytest.mark.parametrize("way", ["memory", "feather", "csv"])
-@pytest.mark.parametrize("counter", COUNTERS, ids=["from 0", "floats", "shuffled"])
+@pytest.mark.parametrize(
+    "counter", COUNTERS, ids=["from 0", "floats", "shuffled", "with a step", "with gaps"]
+)
 def test_a_column_that_counts_the_rows_is_a_feature_only_on_request(counter, way, capsys):
     source = given(pa.table({"n": counter, **COLUMNS}), way)
     for search in kestrel.knn, kestrel.Index, lambda points: kestrel.knn(points, queries=points):
@@ -249,7 +252,19 @@ def test_float32_is_read_from_a_csv_in_any_number_of_digits(form, scale):
 
 
 @pytest.mark.parametrize(
-    "first", ["?,1.5,2", "None,3,4", "unknown,7,2", "?,-,.", "Infinity,1,2", "2026-01-01,0.5,1", "TRUE,NA,1"]
+    "first",
+    [
+        "unknown,3,4",
+        "unknown,0,1",
+        "broken,3,4",
+        "?,1.5,2",
+        "None,3,4",
+        "unknown,7,2",
+        "?,-,.",
+        "Infinity,1,2",
+        "2026-01-01,0.5,1",
+        "TRUE,NA,1",
+    ],
 )
 def test_a_first_row_is_not_taken_for_names(first):
     with pytest.raises(InputError, match="no names in its first line"):
@@ -261,6 +276,27 @@ def test_a_first_row_is_not_taken_for_names(first):
 )
 def test_names_may_look_like_values(names):
     assert len(kestrel.knn(written(names, "1,2,3", "4,5,7"), 1).ids) == 2
+
+
+@pytest.mark.parametrize(
+    ("rows", "files", "among"), [(40, 4, 40), (1000, 1, 9000)], ids=["in files", "a sample"]
+)
+def test_a_shuffled_counter_is_found_across_files_and_in_a_sample(rows, files, among):
+    rng = np.random.default_rng(0)
+    frame = pd.DataFrame({"n": rng.permutation(among)[:rows], "x": rng.integers(among, size=rows) / 8})
+    Path("in").mkdir()
+    for file in range(files):
+        frame[file::files].to_csv(f"in/{file}.csv", index=False)
+    with pytest.raises(InputError, match="has 'n', which only counts its rows"):
+        kestrel.knn("in")
+
+
+@pytest.mark.parametrize("rows", [16, 100, 5000])
+def test_whole_numbers_that_are_distinct_or_sorted_by_chance_are_features(rows):
+    rng = np.random.default_rng(0)
+    cents, noise = rng.integers(10**7, size=rows), rng.random(rows)
+    for values in cents, np.sort(cents), np.sort(rng.integers(rows, size=rows)):
+        assert len(kestrel.knn(pa.table({"cents": values, "x": noise}), 1).ids) == rows
 
 
 def test_a_vector_that_was_printed_in_short_is_refused_as_such():

@@ -40,6 +40,8 @@ _LIKE_AN_ID_OR_A_MEASURE = re.compile(
 )
 #: In fewer rows, a feature's values may be consecutive by chance.
 _COUNTED_ROWS_MIN = 16
+#: Whole numbers that never repeat are a counter's if chance would have made this many equal pairs among them.
+_PAIRS_BY_CHANCE = 14
 #: A message lists this many names at most.
 _NAMES_SHOWN = 8
 _REMEDY = "drop it, name it in id_column or keep, or list all the features in vector_column"
@@ -219,19 +221,43 @@ def refuse_ids_among(features: Sequence[str], floats: Container[str], remedy: st
 
 
 def counters(features: Iterable[tuple[str, Any]]) -> tuple[str, ...]:
-    """The names of the arrays that number the rows, in any order and from any start. None if no other one varies."""
-    import numpy as np
-
+    """The names of the arrays that number the rows. None if no other one varies."""
     found, is_needless = [], False
     for name, values in features:
-        if (rows := len(values)) < _COUNTED_ROWS_MIN or values.dtype.kind not in "biuf":
+        if len(values) < _COUNTED_ROWS_MIN or values.dtype.kind not in "biuf":
             return ()
-        span = values.max().item() - values.min().item()
-        if span == rows - 1 and (np.diff(np.sort(values)) == 1).all() and values[0].item() % 1 == 0:
+        if _counts_rows(values):
             found.append(name)
         else:
-            is_needless |= span != 0
+            is_needless |= bool(values.min() != values.max())
     return tuple(found) if is_needless else ()
+
+
+def _counts_rows(values: Any) -> bool:
+    """Whether these are whole numbers that are dealt out, each once, from any start and with any step.
+
+    Then they leave no gap, or ascend mostly by single steps, or lie too densely to be distinct by chance.
+    """
+    import numpy as np
+
+    # Every float from 2^mantissa on is whole, which shows nothing.
+    largest = 2.0 ** (np.finfo(values.dtype).nmant + 1) if values.dtype.kind == "f" else 2.0**62
+    head = values[:1024]
+    if (
+        len(np.unique(head)) < len(head)
+        or not -largest <= float(values.min()) <= float(values.max()) <= largest
+    ):
+        return False
+    if not (
+        np.array_equal(head, head.astype(np.int64))
+        and np.array_equal(values, whole := values.astype(np.int64))
+    ):
+        return False
+    if not (gaps := np.diff(np.sort(whole))).all():
+        return False
+    rows, steps = len(values), gaps // np.gcd.reduce(gaps)
+    is_in_order = (np.diff(whole) > 0).all() and np.median(steps) == 1
+    return bool(steps.max() == 1 or is_in_order or rows**2 / 2 / int(steps.sum()) >= _PAIRS_BY_CHANCE)
 
 
 def refuse_counters(names: Sequence[str], remedy: str = _REMEDY) -> None:

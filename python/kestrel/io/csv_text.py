@@ -22,7 +22,7 @@ _VALUE = re.compile(
     rf"{MISSING}|(true|false)$|[-+]?([.,]?\d[\d.,]*(e[-+]?\d+)?|nan|inf)\]*$|\[[\[\s]*[-+.\d]"
 )
 #: What else may stand in a number's place, and may also be a name.
-_GAP = re.compile(r"\W+|none|nil|nat|<na>|[-+]?infinity", re.IGNORECASE)
+_GAP = re.compile(r"\W+|none|nil|nat|unknown|missing|undefined|<na>|[-+]?infinity", re.IGNORECASE)
 #: The names are looked for in so many lines.
 _HEAD_LINES = 100
 _BLOCK_BYTES = 2 << 20
@@ -81,11 +81,13 @@ def split(path: str, lines: Iterator[str]) -> tuple[str, pa.Table, pa.ChunkedArr
 def refuse_row_as_names(path: str, names: Sequence[str]) -> None:
     """Raises `InputError` if half of these are values, since the others may be some words for a missing one.
 
-    Beside words, consecutive numbers are names, such as those that pandas gives the columns of a matrix.
+    Beside words, consecutive numbers are names, such as years or those that pandas gives the columns of a matrix. But
+    any other two may well be consecutive by chance.
     """
     values = list(filter(_VALUE.match, names))
     first = int(values[0]) if len(values) > 1 and values[0].isdecimal() else 0
     are_labels = values == [str(first + at) for at in range(len(values))]
+    are_labels &= len(values) != 2 or first < 2 or 1900 <= first <= 2100
     if all(_VALUE.match(name) or _GAP.fullmatch(name) for name in names) or (
         2 * len(values) >= len(names) and not are_labels
     ):

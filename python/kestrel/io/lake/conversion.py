@@ -21,6 +21,7 @@ if TYPE_CHECKING:
 
 _CSV_SUFFIXES = (".csv", ".tsv")
 _ARROW_SUFFIXES = (".arrow", ".arrows", ".feather", ".ipc")
+_COUNTED_ROWS_MAX = 1 << 20
 _READ_BYTES = 8 << 20
 #: A larger file is not read just to learn whether it has rows.
 _EMPTY_BYTES_MAX = 1 << 20
@@ -169,7 +170,6 @@ def to_parquet(
     `last` is the input's last file, of any format.
     """
     import pyarrow as pa
-    import pyarrow.parquet as pq
 
     from kestrel.io import csv_text
     from kestrel.io.csv_files import CsvFile, lossless_type
@@ -206,10 +206,27 @@ def to_parquet(
         except pa.ArrowNotImplementedError as error:
             raise InputError(f"{path} has a column that Parquet cannot hold ({error}); cast it") from None
         copy.fault, copy.rounding = file.fault, file.rounding
-        with pq.ParquetFile(copy) as rows:
-            names_held = copy.features if rows.metadata.num_rows else ()
-            copy.counters = columns.counters((name, rows.read([name])[0].to_numpy()) for name in names_held)
+        copy.counters = _counters([copy])
+    if len(opened) > 1:
+        opened[0][2].counters += _counters([copy for _, _, copy, _ in opened])
     return {path: copy for path, _, copy, _ in opened}
+
+
+def _counters(copies: list[ConvertedFile]) -> tuple[str, ...]:
+    """The features that count the rows of these files together, of which it reads enough to tell."""
+    import numpy as np
+    import pyarrow.parquet as pq
+
+    chosen, rows = [], 0
+    for copy in copies:
+        if rows < _COUNTED_ROWS_MAX and {*copy.features} == {*copies[0].features}:
+            chosen += [copy] if (own := pq.read_metadata(copy).num_rows) else []
+            rows += own
+
+    def values(name: str) -> np.ndarray:
+        return np.concatenate([pq.ParquetFile(copy).read([name])[0].to_numpy() for copy in chosen])
+
+    return columns.counters((name, values(name)) for name in copies[0].features) if chosen else ()
 
 
 def _open(found: store.Object) -> "tuple[CsvFile | _ArrowFile, Callable[[], None]]":
