@@ -138,6 +138,10 @@ MISSPELT = [
     ("4010", "\uff14\uff10\uff11\uff10"),
     ("D6", "stolen: D6."),
     ("abcd", "abcd stolen"),
+    ("E7", "E7-stolen"),
+    ("E8", "lost_E8"),
+    ("E9", "E9stolen"),
+    ("E10", "E10-2026-03-01-a"),
 ]
 
 
@@ -157,6 +161,18 @@ def test_a_value_that_only_resembles_a_card_is_refused_with_its_line(tmp_path, c
     for option in f"--exclude=card=@{tmp_path}/frozen.parquet", "--exclude=card=4003", "--where=card!=4003":
         assert cli.main(["outliers", out, option]) == 3
     assert len(kestrel.outliers(out, where="card != '4003'")) == len(MISSPELT)
+
+
+@pytest.mark.parametrize("written", ["AB 12 stolen", "card AB 12, lost", "Shell Station (closed)"])
+def test_a_remark_beside_a_value_that_has_spaces_is_refused(tmp_path, written):
+    out = of_cards(tmp_path, ["AB 12", "CD 34", "Shell Station"])
+    with pytest.raises(kestrel.errors.InputError, match="would be listed"):
+        kestrel.outliers(out, exclude={"card": ["CD 34", written]})
+
+
+def test_a_title_leaves_nothing_out_and_is_refused_if_it_names_a_card(left_out):
+    assert left_out("--exclude=code=@frozen", "Frozen cards\nC1\n") == {1}
+    assert left_out("--exclude=code=@frozen", "Frozen-since-C3\nC1\n") is None
 
 
 def test_a_card_is_left_out_without_those_that_resemble_it(tmp_path):

@@ -4,6 +4,7 @@ A value matches only as it is written. `canonical` serves to refuse, and never t
 that are about to be listed, since no other miss can change the list, so its cost does not grow with the result.
 """
 
+import itertools
 import re
 import unicodedata
 from collections.abc import Iterator, Sequence
@@ -22,6 +23,8 @@ from kestrel.results.reader import Rankable, with_typed_ids
 SOUGHT_AT_ONCE = 1 << 17
 #: Arrow hashes the values anew for each table that it tests, so small pieces are gathered up to this many rows.
 _ROWS_AT_ONCE = 1 << 22
+#: A wanted value that no point has is compared with this many of its column's, which takes about a second.
+_VALUES_COMPARED = 1 << 18
 
 #: A number with a fraction or an exponent, perhaps in quotes. In `1.000` the point may mark thousands.
 _NUMBER = re.compile(r"\W*(?!\d{1,3}[.,]\d{3}\W*\Z)(\d+(?:[.,]\d+|(?=e))(?:e[-+]?\d{1,2})?)\W*")
@@ -31,6 +34,12 @@ _DIGITS = re.compile(r"(\d+)")
 _WORD = re.compile(r"[\w.+-]+")
 _GROUPED_DIGITS = re.compile(r"(?<!\w)\d+(?: \d+)+(?!\w)")
 _ITEM = re.compile(r"[^,;|\t\r\n]+")
+#: Where a remark may meet a value: at a mark, or between a digit and a word.
+_PIECE = re.compile(r"[^\W\d_]{4,}|(?:\d|[^\W\d_]{1,3}(?![^\W\d_]))+")
+#: A longer text is no value with a remark, and its runs would be many.
+_PIECES_MAX = 24
+#: Shorter words that differ in one letter are commonly both meant, as Iran and Iraq are.
+_MISTYPED_LETTERS_MIN = 5
 
 
 def canonical(text: str) -> str:
@@ -60,6 +69,18 @@ def parts_of(text: str, *, every_word: bool = False) -> list[str]:
     words = [word.strip(".") for word in _WORD.findall(text) if every_word or re.search(r"\d", word)]
     words += _GROUPED_DIGITS.findall(text)
     return [part for part in (*(items if len(items) > 1 else ()), *words) if part not in ("", text.strip())]
+
+
+def _runs_in(text: str) -> Iterator[str]:
+    """Each stretch of the text, but the whole, that begins and ends with a word or a number."""
+    spans = [piece.span() for piece in itertools.islice(_PIECE.finditer(text), _PIECES_MAX)]
+    runs = (text[first[0] : last[1]] for first, last in itertools.combinations_with_replacement(spans, 2))
+    return (run for run in runs if run != text)
+
+
+def _format(text: str) -> str:
+    """The marks between its words and numbers, which the values of one column tend to share."""
+    return _PIECE.sub("a", text)
 
 
 def held(result: Rankable, column: str, values: list[Any], batches: Sequence[str] = ()) -> pa.ChunkedArray:
@@ -111,6 +132,7 @@ def refuse_near_misses(
     twins.pop("", None)
     # Among names such as `Shell Station`, one word is no sign of a remark.
     every_word, header = not any(" " in text.strip() for text in shown), canonical(column)
+    formats, folded = set(map(_format, shown)), {text.casefold(): text for text in shown}
 
     def twin_of(value: Any) -> str | None:
         whole, unpadded = _forms(text := as_text(value))
@@ -118,7 +140,9 @@ def refuse_near_misses(
         # A file that does not end its last line runs into the header of one that is joined to it.
         forms = whole, unpadded, whole.removesuffix(header), *parts
         found = (twin for form in forms for twin in twins.get(form, ()))
-        return next((twin for twin in found if not _is_regrouped(text, twin)), None)
+        runs = () if _format(text) in formats else _runs_in(text.casefold())
+        every = itertools.chain(found, filter(None, map(folded.get, runs)))
+        return next((twin for twin in every if not _is_regrouped(text, twin)), None)
 
     suspects = [(value, twin) for value in excluded.values if (twin := twin_of(value))] if twins else []
     if not suspects:
@@ -131,6 +155,50 @@ def refuse_near_misses(
                 "spaces, marks, accents, letter case, zeros or a remark; write each value alone and just as it is "
                 "listed, or remove it if it means something else"
             )
+
+
+def refuse_misspelt(
+    result: Rankable, wanted: Condition, listed: pa.ChunkedArray, batches: Sequence[str]
+) -> None:
+    """Raises `InputError` for a value that no point of `batches` has, if some have nearly that.
+
+    `listed` are the values of the points that were found, which need no look.
+    """
+    name, shown = wanted.column, set(texts(listed))
+    values = [each for each in wanted.values if isinstance(each, str) and shown.isdisjoint(spellings([each]))]
+    if listed.type not in (pa.string(), pa.large_string()) or not (values := list(filter(None, values))):
+        return
+    exact = set(texts(held(result, name, values, batches)))
+    absent = {
+        form: value for value in values if exact.isdisjoint(spellings([value])) for form in _forms(value)
+    }
+    words = {less: value for form, value in absent.items() for less in _less_a_letter(form)}
+    for twin in _some_values(result, name, batches) if absent else ():
+        forms = _forms(twin)
+        near = [*map(absent.get, forms), *map(words.get, _less_a_letter(forms[0]) if words else ())]
+        for value in (value for value in near if value and not _is_regrouped(value, twin)):
+            raise InputError(
+                f"no point has {value!r} for its {name}, but some have {twin!r}; write it just as it is listed, "
+                f"or if you mean that very value, put it in quotes, as in \"{name} = '{value}'\""
+            )
+
+
+def _some_values(result: Rankable, name: str, batches: Sequence[str]) -> Iterator[str]:
+    """The distinct values of each of a column's first pieces."""
+    rows = count = 0
+    for piece in result.kept([name], batches):
+        distinct = piece[name].drop_null().unique()[: _VALUES_COMPARED - count]
+        yield from texts(pa.chunked_array([distinct]))
+        if (rows := rows + len(piece)) >= _ROWS_AT_ONCE or (
+            count := count + len(distinct)
+        ) >= _VALUES_COMPARED:
+            return
+
+
+def _less_a_letter(form: str) -> list[str]:
+    """Two words that share one of these are a slip of the hand apart. Numbers that near are simply other numbers."""
+    is_word = form.isalpha() and len(form) >= _MISTYPED_LETTERS_MIN
+    return [form[:at] + form[at + 1 :] for at in range(len(form) + 1)] if is_word else []
 
 
 def refuse_lists(result: Rankable, condition: Condition) -> None:
