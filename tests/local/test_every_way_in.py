@@ -288,7 +288,7 @@ def test_a_shuffled_counter_is_found_across_files_and_in_a_sample(rows, files, a
     for file in range(files):
         frame[file::files].to_csv(f"in/{file}.csv", index=False)
     with pytest.raises(InputError, match="has 'n', which only counts its rows"):
-        kestrel.knn("in")
+        kestrel.knn([f"in/{file}.csv" for file in range(files)])
 
 
 @pytest.mark.parametrize("rows", [16, 100, 5000])
