@@ -170,6 +170,22 @@ def test_a_remark_beside_a_value_that_has_spaces_is_refused(tmp_path, written):
         kestrel.outliers(out, exclude={"card": ["CD 34", written]})
 
 
+@pytest.mark.parametrize("written", ["london", "Londn", "Lodnon", "Lundon", "Cafe", "4003", "D1", "AB12"])
+def test_a_misspelt_value_to_select_is_refused_by_name(tmp_path, capsys, written):
+    out = of_cards(tmp_path, ["London", "Caf\xe9", "00004003", "D1  ", "AB-12", "x"])
+    assert cli.main(["outliers", out, "--where=card=x", f"--where=card={written}"]) == 3
+    assert f"no point has {written!r} for its card, but some have" in capsys.readouterr().err
+    with pytest.raises(kestrel.errors.InputError, match="but some have"):
+        kestrel.outliers(out, where={"card": written})
+    assert not len(kestrel.outliers(out, where=f"card = '{written}'"))
+
+
+def test_a_value_that_is_merely_absent_or_outranked_selects_nothing(tmp_path):
+    out = of_cards(tmp_path, ["Iran", "4003", "10.1.11.1", "ab", "AB", "Paris"])
+    assert not len(kestrel.outliers(out, where={"card": ["Iraq", "4004", "10.11.1.1", "London"]}))
+    assert len(kestrel.outliers(out, top=1, where={"card": ["ab", "AB"]})) == 1
+
+
 def test_a_title_leaves_nothing_out_and_is_refused_if_it_names_a_card(left_out):
     assert left_out("--exclude=code=@frozen", "Frozen cards\nC1\n") == {1}
     assert left_out("--exclude=code=@frozen", "Frozen-since-C3\nC1\n") is None

@@ -79,8 +79,8 @@ def _runs_in(text: str) -> Iterator[str]:
 
 
 def _format(text: str) -> str:
-    """The marks between its words and numbers, which the values of one column tend to share."""
-    return _PIECE.sub("a", text)
+    """Its marks, with `w` for each word and `9` for each number or code."""
+    return _PIECE.sub(lambda piece: "w" if piece[0].isalpha() else "9", text)
 
 
 def held(result: Rankable, column: str, values: list[Any], batches: Sequence[str] = ()) -> pa.ChunkedArray:
@@ -132,7 +132,9 @@ def refuse_near_misses(
     twins.pop("", None)
     # Among names such as `Shell Station`, one word is no sign of a remark.
     every_word, header = not any(" " in text.strip() for text in shown), canonical(column)
-    formats, folded = set(map(_format, shown)), {text.casefold(): text for text in shown}
+    # Nor is a value in the column's own format, unless it has a word beside a number.
+    formats = {each for each in map(_format, shown) if not {"w", "9"} <= {*each}}
+    folded = {text.casefold(): text for text in shown}
 
     def twin_of(value: Any) -> str | None:
         whole, unpadded = _forms(text := as_text(value))
