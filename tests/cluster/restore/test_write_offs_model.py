@@ -14,6 +14,8 @@ import pytest
 from kestrel.cluster.etcd import cold_start, write_offs
 from kestrel.cluster.etcd.cold_start import Report
 
+from tests.known.marks import known
+
 NAMES = "abcde"
 SEEDS, EVENTS = range(200), 12
 #: How stories begin, since chance alone seldom gets so far. It still picks the sizes, files, backups, disks and timing.
@@ -277,3 +279,23 @@ def test_the_model_finds_a_restore_that_leaves_out_too_many(monkeypatch, opening
 def test_the_model_finds_a_second_voter_that_has_forgotten_a_later_restore(monkeypatch):
     monkeypatch.setattr(write_offs, "needed_by_a_second_voter", lambda *_: [])
     assert first_story(has_an_older_after_a_newer, 1, ["an empty disk beside a lone member"])
+
+
+@known("no disk that the members reach remembers the newer catalog")
+def test_no_catalog_acknowledges_after_a_newer_one_although_two_disks_forget():
+    world = World(seed=0, spoiled_disks=0)
+    old = Report(1, "abc", True)
+    world.hosts = {name: Host(3, old, is_on=name in "abc") for name in NAMES}
+    world.catalogs = {1: Catalog({*"abc"}, {*"abc"})}
+
+    def settle() -> bool:
+        for me in "abc" * 4:
+            if world.hosts[me].is_on:
+                world.supervise(me)
+        return has_an_older_after_a_newer(world)
+
+    world.backups = ["abc"]
+    world.stop("c"), world.restore("a"), settle()
+    if world.acknowledging() == {2}:
+        world.hosts |= {name: Host(3, old) for name in "abc"}
+    assert not settle()
