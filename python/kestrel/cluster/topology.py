@@ -29,8 +29,6 @@ from kestrel.cluster.packing import pack, unpack
 
 #: It begins as the nodes' own keys do, so that one range or one watch gives both at the same revision.
 KEY = "members/nodes-topology"
-#: In place of a file's digest, for the racks that nodes of an earlier release announce.
-_ANNOUNCED = "announced"
 
 #: By host.
 Racks = Mapping[str, str]
@@ -105,10 +103,6 @@ class Topology:
         """
         now, in_use = Proposal.of(config), {node.get("file") for node in running}
         files = {digest: racks for digest, racks in self.files.items() if digest in in_use | {now.digest}}
-        if announced := {
-            node["host"]: node["rack"] for node in running if node.get("rack") and "file" not in node
-        }:
-            files = {_ANNOUNCED: announced, **files}
         if now.digest:
             files[now.digest] = now.racks
         if earlier is None:

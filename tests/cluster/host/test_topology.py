@@ -81,9 +81,6 @@ def test_a_host_is_in_no_rack_while_the_files_disagree():
     for order in permutations(range(5)):
         hosts = Hosts("abca")
         assert hosts.start("abcdd", order[0]) == "abc-d" and hosts.start("abcdd", *order[1:]) == "abcdd"
-    hosts = Hosts()
-    hosts.running = {number: {"host": f"h{number}", "rack": rack} for number, rack in enumerate("abcb")}
-    assert hosts.start("abcab", 4) == "abc-b", "a node of an earlier release says otherwise"
 
 
 def test_one_rack_never_passes_for_two_while_one_running_host_has_the_right_file():

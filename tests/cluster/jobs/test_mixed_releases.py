@@ -4,10 +4,6 @@ import os
 import signal
 
 import kestrel
-from kestrel.cluster.catalog.records import COORDINATOR
-from kestrel.cluster.etcd import Absent, Put, Session, connect
-
-from tests.cluster.conftest import Rig
 
 
 def test_a_worker_of_another_format_runs_no_task(start_cluster, tmp_path, points):
@@ -30,15 +26,3 @@ def test_a_worker_of_another_format_runs_no_task(start_cluster, tmp_path, points
     after = client.run("cards", "after", regions=8, max_replication=None).report
     assert after["digest"] == before["digest"]
     assert upgraded["name"] not in {span["node"] for span in after["timeline"]}
-
-    # An earlier release's coordinator names no format, and would give tasks to every worker.
-    etcd = connect(cluster.config, patience=120)
-    with Session(etcd, 3600) as earlier:
-        claim = Put(COORDINATOR, {"node": "node0", "pid": 0}, earlier.id)
-        Rig.until(
-            lambda: (
-                etcd.delete(COORDINATOR)
-                or etcd.txn([Absent(COORDINATOR)], [claim], idempotent=True).succeeded
-            )
-        )
-        Rig.until(lambda: (holder := etcd.get(COORDINATOR)) and holder.lease != earlier.id)

@@ -5,8 +5,6 @@ Format 1 is the oldest that opens. It has no `KEY`, and `migration` brings it to
 - every record has a checksum;
 - every sealed folder has its `sealed` key, and every one that was given up since has its tombstone;
 - the pin of every job that may still run has the job's k, and a fingerprint of its batches.
-
-Release 08b52fe writes all that too, and passes over `KEY`, so it can run beside this one.
 """
 
 from typing import NamedTuple

@@ -607,20 +607,16 @@ def campaign(
     value: Any,
     stop: threading.Event,
     hold_back: Callable[[Any], float] = lambda _: 0.0,
-    unseats: Callable[[Any], bool] = lambda _: False,
 ) -> Leadership | None:
     """Waits to become the one holder of `key`. None if `stop` is set or the session is lost first.
 
     When a holder goes, others get a start of as many seconds as `hold_back` gives for that holder's value.
-    A holder whose value `unseats` accepts is deposed.
     """
     etcd = session.etcd
     while not stop.is_set() and not session.lost:
         try:
             seen = etcd.txn(then=[Get(key)], fast=True)
-            if unwanted := [held for held in seen.reads[0] if unseats(held.value)]:
-                etcd.txn([Created(key, unwanted[0].created)], [Delete(key)], idempotent=True)
-            if unwanted or not seen.reads[0]:
+            if not seen.reads[0]:
                 claim = [Put(key, value, session.id), Get(key)]
                 seen = etcd.txn([Absent(key)], claim, [Get(key)], idempotent=True)
         except (UnavailableError, Rejected):
@@ -629,8 +625,6 @@ def campaign(
         (holder,) = seen.reads[0]
         if holder.lease == session.id:
             return Leadership(session, key, holder.created)
-        if unseats(holder.value):
-            continue
         seconds = hold_back(holder.value)
         for changes in etcd.changes(key, seen.revision):
             if stop.is_set() or session.lost or any(gone and entry.key == key for gone, entry in changes):

@@ -64,9 +64,7 @@ def serve(context: Context) -> None:
     threading.Thread(target=stand_by, args=(context, reach, elected), name="standby", daemon=True).start()
     try:
         context.stop.wait(handicap)
-        leadership = campaign(
-            context.session, COORDINATOR, candidate, context.stop, hold_back, _mixes_releases
-        )
+        leadership = campaign(context.session, COORDINATOR, candidate, context.stop, hold_back)
     finally:
         elected.set()
     if leadership:
@@ -77,11 +75,6 @@ def serve(context: Context) -> None:
             with contextlib.suppress(UnavailableError):  # Then its next campaign finds the key its own.
                 leadership.resign()
         context.stop.wait(_HALF_CONNECTED_SECONDS if is_half_connected else _HOLD_BACK_SECONDS)
-
-
-def _mixes_releases(holder: dict) -> bool:
-    """Whether that coordinator would send tasks to upgraded workers, and fail its job once they had refused enough."""
-    return "task_format" not in holder
 
 
 class _Coordinator:
