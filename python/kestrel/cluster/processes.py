@@ -33,7 +33,7 @@ from kestrel.core.system import Process
 
 LOG_BYTES_MAX = 16 << 20
 #: How long a process that ends waits for its log.
-_LAST_LINES_SECONDS = 2
+_LAST_LINES_SECONDS = 5
 _LOG_FORMAT = logging.Formatter("%(asctime)s %(levelname)s %(name)s: %(message)s")
 #: Ray's processes stop while a write to their log waits, and the whole cluster may depend on this host's.
 _LOGGED_OFF_THE_DISK = ("head", "launcher", "raylet")
