@@ -37,13 +37,18 @@ The first version refused matrices too, and some twenty files of tests had to ga
 A matrix that is sent again repeats them, so it never counts twice. Another matrix repeats them too, and then `--on-repeat first` fails rather than lose distinct points (`jobs/row_numbers.py`).
 So matrices are taken as before. The copy of an orphaned one has a mark in its footer, by which that check still applies once the copy is ingested.
 
+## Ranges that overlap
+
+Feeds that all had `--first-id 0` shared their ids, and `--on-repeat first` discarded the later ones with a warning. Refusing an overlap at ingest, or any repeat with another vector, would also refuse a corrected feed, which is what the option is for.
+So the job fails if *most* of a batch's repeats are other points. This is a threshold, but only between failing and doing what the user declared. The check now holds 20 bytes for each repeat, and not 12 for each row of a range.
+
 ## What stays, for stored batches
 
 Each of these compares digests or reads revisions.
 
 - A dataset with batches that lack ids takes new ones of either kind. Its first declared batch settles which.
 - An input whose vectors are exactly those of such a batch is refused. The likeliest way to double a feed is to follow the refusal's advice with one that was already stored.
-- `adopt --all` leaves an orphan if it or another batch lacks ids, unless the two stood in one catalog together. The operator may name it.
+- `adopt --all` leaves an orphan if it or another batch lacks ids, unless the two stood in one catalog together. If the operator names it, the hashes of their vectors are compared, and one in common refuses it. A bot's points may be equal and yet distinct, so `--with-equal-rows` overrules that.
 
 A part of a stored batch that is sent again with ids counts twice. The upgrade guide says to drop the batch first.
 

@@ -55,6 +55,14 @@ The earlier code cast each value by itself. Arrow also hashed all values again f
 On a cluster the count takes one scan of the selected batches' column for each 131,072 values, and the nodes send only the rows that match.
 Columns other than integers, text, bytes and UUIDs are fetched whole for it, as for `--where`. **Not measured:** any of this on a large cluster.
 
+## Remarks, titles and values to select
+
+Splitting an entry at spaces missed `AB 12 stolen` and `C7-stolen`, and more separators would miss others. So every run of an entry's words and numbers is looked up among the listed values.
+An entry in a format that the column has is exempt, or `Shell Shop` and `10.1.1.7` would be refused beside `Shell` and `7`. A title that holds no listed value leaves nothing out, and so needs no rule.
+
+A value of `--where a=VALUE` that no point has is compared with the column's first 262,144 distinct values, by the same forms, and for words of five letters or more by one slip of the hand.
+Refusing every absent value lost: a card that did nothing today is a sound question. A regular expression over the whole column would have to fetch all of it.
+
 ## What is not caught
 
 A card of 16 digits whose last a spreadsheet has turned into 0, if it is written without an exponent. It may as well be another card.

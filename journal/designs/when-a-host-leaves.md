@@ -33,6 +33,20 @@ A host leaves when every sealed file on its disks has been read back from a host
 
 At the deadline, a host that has not finished step 3 says that last copies may leave with it, and exits with 7.
 
+## Stuck disks
+
+A receiver with a stuck disk answers pings and never takes the file. Each cost half of the notice, so two used it up.
+
+| Option | Verdict |
+|---|---|
+| A shorter limit on a write | It would fail every large file on a slow link, each time. |
+| Send to several at once | It divides the link by as many, when all is well too. |
+| Watch a write's progress | A stuck sync comes after the last byte, and looks like a slow one. |
+| **Ask more after a pause, and give up on none** (`core/hedging.py`) | Chosen. The pause is a tenth of the notice, plus the time that the files in flight need at 100 MB/s. Each wave is twice as wide, so two stuck receivers cost one pause, and six cost two. A node with an overdue call is asked last. |
+
+The host's own frozen disk kept it from ending, since its last act was to join the thread that writes its log. A bounded wait is not enough: Linux cannot end a process of which one thread waits for a frozen disk.
+So the supervisor's lines are written by a child. It also waited 13 s for each node that could not die, and now waits that long for all together.
+
 ## What lost
 
 These were judged by reasoning, and only the first was ever built.

@@ -44,6 +44,10 @@ the model of restores was told that the operator never makes one. A tester then 
 catalogs acknowledged. That restore is now refused (`cold_start.founders`), and the model's operator does all that the command allows. We did not demand two hosts that are not retired, which
 would leave no way to restore on the last spare and a drained one.
 
+**We later did demand them.** With one such host, its disk could be set back, and the old members then started while the retired ones were out of reach. Asking a blank host's report for more does not help: an old disk is not blank.
+Dropping retirement would need an operator after every power cut beside a dead spare. The way out that we had missed is the one that the message already gave: any machine can take a dead host's place with an empty disk.
+The rule also holds while the retired hosts are off, since one could later become the second voter. The model's operator had been told to avoid such restores, and now does all that the command allows.
+
 **The model.** `tests/cluster/restore/test_write_offs_model.py` draws seeded stories of cuts, restarts, growth, unfinished moves, restores and forgetful disks. Chance alone was too weak: 4,000 stories caught
 only one of three weakened rules. So most stories now have one of four openings, and each weakened rule is caught within 200 seeds.
 
@@ -55,6 +59,5 @@ only one of three weakened rules. So most stories now have one of four openings,
 
 **What it gains.** No loss of hosts stops a catalog that has its quorum, so four hosts no longer need four racks. A command no longer asks the hosts anything, and a commit neither.
 
-**What is left.** A restore cannot ask about control hosts of which nothing that it reaches has heard. That takes an old file, an old backup, and only hosts that were off, or have forgotten, since the cluster grew.
-If only one host that is not retired took part in a restore, and its disk forgets that, the old members can start while the retired ones are out of reach.
+**What is left** cannot be mended by a rule, since no disk that is reached knows of it. A restore cannot ask about control hosts of which nothing that it reaches has heard. That takes an old file, an old backup, and only hosts that were off, or have forgotten, since the cluster grew.
 With three hosts, two forgetful disks can bring back an older catalog once the newer has lost its quorum.

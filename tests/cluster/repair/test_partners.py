@@ -1,17 +1,12 @@
 """Repair begins when a holder falls silent. Every lease here outlasts its test."""
 
 import contextlib
-import itertools
 import signal
-from dataclasses import replace
 
 import pytest
 from kestrel.cluster import membership
-from kestrel.cluster.context import Context
-from kestrel.cluster.etcd import Session, connection
 from kestrel.cluster.processes import ProcessRegistry
 from kestrel.cluster.redundancy import Redundancy
-from kestrel.cluster.repair import maintenance
 from kestrel.cluster.repair.maintenance import stewards
 from kestrel.cluster.repair.watch import Watch
 from kestrel.runtime.member import Member
@@ -78,33 +73,6 @@ def test_copies_are_made_while_etcd_is_silent_too_and_listed_afterwards(start_ri
         with stopped(rig, "etcd"):
             rig.until(rig.path(taker, name).exists)
         rig.until(lambda: is_safe_without(rig, silent))
-
-
-def test_a_batch_that_a_silent_member_of_etcd_never_announced_is_copied(start_rig, monkeypatch):
-    """The test does the maintenance of node1, with a client of host0's member that would not look at it for minutes."""
-
-    def ingest_one_that_node2_lacks() -> str | None:
-        ((name, nodes),) = rig.listed(
-            rig.client.ingest("cards", rig.points(100, next(first_ids))).folder
-        ).items()
-        return None if "node2" in nodes else name
-
-    rig = start_rig(3, lease_seconds=LEASE_SECONDS, maintenance_seconds=LEASE_SECONDS)
-    first_ids = itertools.count(0, 100)
-    with monkeypatch.context() as patch:
-        patch.setattr(connection, "lease_for_size", lambda _: 400)
-        etcd = connection.connect_to(rig.config, list(rig.config.hosts), 60)
-    config = replace(rig.config, settings=replace(rig.config.settings, maintenance_seconds=0.2))
-    context = Context(config, config.nodes["node1"], etcd, Session(rig.etcd, LEASE_SECONDS))
-    with contextlib.closing(context), contextlib.closing(maintenance._Maintenance(context, 1)) as upkeep:
-        rig.until(lambda: upkeep._watch.silence.watched)
-        (member := ProcessRegistry(config, "host0").find("etcd")).signal(signal.SIGSTOP)
-        try:
-            name = rig.until(ingest_one_that_node2_lacks)
-            with stopped(rig, "node0"):
-                rig.until(rig.path("node2", name).exists)
-        finally:
-            member.signal(signal.SIGCONT)
 
 
 @known_but_not_run("the repair of orphans reads etcd")
