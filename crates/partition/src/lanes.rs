@@ -58,7 +58,7 @@ impl Columns {
 
     /// Adds to each lane of `totals` the dot product of its vector with `vector`.
     #[inline(always)]
-    pub(crate) fn add_dots<S: Simd>(&self, simd: S, vector: &[f32], totals: &mut [Floats]) {
+    pub fn add_dots<S: Simd>(&self, simd: S, vector: &[f32], totals: &mut [Floats]) {
         let (dim, (quads, rest)) = (vector.len(), totals.as_chunks_mut::<4>());
         for (blocks, totals) in self.lanes.chunks_exact(4 * dim).zip(quads.iter_mut()) {
             let (mut sums, [a, b, c, d]) = (*totals, from_fn(|at| &blocks[at * dim..][..dim]));
@@ -80,7 +80,7 @@ impl Columns {
 
     /// Scores each of these vectors against every pivot, as `pivot · vector + bias`. `biases` fills
     /// whole blocks, with minus infinity in the spare lanes. Without `RUNNER_UP`, only `first` is set.
-    pub(crate) fn top_two<const RUNNER_UP: bool>(&self, pivots: &Columns, biases: &[Floats]) -> Vec<TopTwo> {
+    pub fn top_two<const RUNNER_UP: bool>(&self, pivots: &Columns, biases: &[Floats]) -> Vec<TopTwo> {
         let mut top_two = Vec::with_capacity(self.len + LANES);
         with_simd!(Kernel::chosen(), simd => vectorised!(simd, {
             self.rank::<_, RUNNER_UP>(simd, pivots, biases, &mut top_two);

@@ -8,6 +8,7 @@ use std::ops::{Add, Mul};
 
 use kestrel_task::{Exchange, JobSpec};
 
+use crate::tuning::descent::COUNTED_FACES;
 use crate::tuning::prices::*;
 use crate::tuning::{
     CUT_REMOTE_QUERIES, PAIR_BYTES, SKETCH_BYTES_PER_NEIGHBOUR, TASK_MEMORY_SHARE, TIE_BYTES,
@@ -135,7 +136,9 @@ pub fn search_seconds(spec: &JobSpec, candidates: f64) -> f64 {
 
 /// Scoring one row, and adding up its crossings, while a diagram of so many parts is refined.
 pub fn refining_seconds(dim: usize, parts: usize) -> f64 {
-    (REFINING_SECONDS_PER_ROW + REFINING_SECONDS_PER_SCORE * parts as f64) * (dim + 8) as f64 / 32.0
+    (REFINING_SECONDS_PER_ROW + REFINING_SECONDS_PER_FACE * parts.min(COUNTED_FACES) as f64)
+        * (dim + 8) as f64
+        / 32.0
 }
 
 /// The mean remote queries of a cloud's points, if it is cut into so many parts and its radii are `reach` times its spread.

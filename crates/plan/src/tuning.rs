@@ -86,6 +86,9 @@ pub const LARGE_DIAGRAM_PARTS_MAX: usize = 4096;
 pub const LARGE_DIAGRAM_MEMORY_MIN: f64 = 1.1e9;
 /// The rows for each part that k-means looks at. It only gives the descent its start.
 pub const SHAPING_ROWS_PER_PART: usize = 100;
+/// The parts that a row can move to in one step, its own among them. With 32, the descent left 1% more replication in
+/// 400 regions (`journal/designs/cheaper-plans.md`).
+pub const REACHABLE_PARTS: usize = 96;
 /// Faces are refined if a typical radius lies between these multiples of the cloud's greatest standard deviation.
 /// Below them few balls cross any face, and above them nearly all do.
 pub const REFINED_RADII: std::ops::Range<f64> = 0.05..1.5;
@@ -334,6 +337,8 @@ pub mod k_means {
     pub const STRAY_LENGTH: f32 = 5.0;
     /// The rounds in which pivots move.
     pub const SHAPING_ROUNDS: usize = 12;
+    /// In one of them, a row can cross only one of its part's so many nearest faces.
+    pub const SHAPING_FACES: usize = 47;
     /// The most rounds after those, in which only biases move.
     pub const BALANCING_ROUNDS: usize = 24;
     /// They stop once every part's load is within this of its target.
@@ -362,6 +367,11 @@ pub mod bundles {
 pub mod descent {
     /// The rows for each part in one step. Half as many did as well.
     pub const BATCH_ROWS_PER_PART: usize = 16;
+    /// A row's crossings are counted over so many faces of its part, the nearest. With 32 the busiest of 400 parts had
+    /// a fifth more work, and all of them gained nothing (`journal/designs/cheaper-plans.md`).
+    pub const COUNTED_FACES: usize = 128;
+    /// Those faces are chosen again after so many steps.
+    pub const VICINITY_STEPS: usize = 64;
     /// The most steps. Effort beyond that makes each step less noisy, which matters where few rows lie near a face.
     pub const STEPS_MAX: usize = 800;
     /// A face this many radii from a row no longer counts. At 1 there were 3% more bytes, and at 2.5 as many.
@@ -505,8 +515,8 @@ pub mod prices {
     pub const PLANNING_SECONDS: f64 = 0.7e-3;
     /// Seconds for the descent to add up one row.
     pub const REFINING_SECONDS_PER_ROW: f64 = 0.25e-6;
-    /// And to score it against one pivot.
-    pub const REFINING_SECONDS_PER_SCORE: f64 = 0.9e-9;
+    /// And for each face that it is counted against.
+    pub const REFINING_SECONDS_PER_FACE: f64 = 2.5e-9;
     /// Seconds of barriers, fetches and syncs in a cluster's job, however small.
     pub const CLUSTER_FIXED_SECONDS: f64 = 1.0;
     /// The same in one process.

@@ -1,12 +1,13 @@
 //! Cuts a connected cloud into convex parts of given loads.
 
-use kestrel_partition::lanes::{Columns, TopTwo, dot, square, widely};
-use kestrel_partition::{rounded, voronoi_biases};
+use kestrel_partition::lanes::{Columns, TopTwo, dot, padded, square, widely};
+use kestrel_partition::{grouped, rounded, voronoi_biases};
 
+use super::vicinity::Vicinity;
 use crate::estimate::scan::nearest;
 use crate::stats::median;
 use crate::tuning::k_means::*;
-use crate::tuning::{SHAPING_ROWS_PER_PART, rows_at_a_time};
+use crate::tuning::{REACHABLE_PARTS, SHAPING_ROWS_PER_PART, rows_at_a_time};
 
 /// A diagram's pivots, row by row, and their biases.
 pub type Pivots = (Vec<f32>, Vec<f32>);
@@ -19,7 +20,8 @@ pub struct Cloud<'a> {
 }
 
 impl Cloud<'_> {
-    fn row(&self, row: u32) -> &[f32] {
+    #[inline(always)]
+    pub fn row(&self, row: u32) -> &[f32] {
         &self.local[row as usize * self.dim..][..self.dim]
     }
 
@@ -134,7 +136,9 @@ impl Cloud<'_> {
         };
         for round in 0..SHAPING_ROUNDS {
             self.recentre(&mut pivots, &parts, round > 0);
-            let top_two = self.top_two(&pivots, &biases(&pivots, &bonuses));
+            let diagram = (&pivots[..], &biases(&pivots, &bonuses)[..]);
+            let vicinity = Vicinity::new(self.dim, diagram, &pivots, SHAPING_FACES);
+            let top_two = self.top_two_near(diagram, &vicinity, &parts);
             parts = top_two.iter().map(|top| top.first).collect();
             let shifts = self.shifts(&top_two, &self.overload(&top_two, targets));
             bonuses.iter_mut().zip(shifts).for_each(|(bonus, shift)| *bonus += 0.7 * shift);
@@ -176,8 +180,10 @@ impl Cloud<'_> {
         let pivots = rounded(pivots);
         let (mut error, mut excess, mut best) = (f64::INFINITY, 0.0, biases.clone());
         let (mut shifts, mut stride) = (Vec::new(), 1.0);
+        let vicinity = Vicinity::new(self.dim, (&pivots, &biases), &pivots, REACHABLE_PARTS);
+        let mut homes = self.homes(&pivots, &biases);
         for _ in 0..BALANCING_ROUNDS {
-            let top_two = self.top_two(&pivots, &biases);
+            let top_two = self.top_two_near((&pivots, &biases), &vicinity, &homes);
             let overload = self.overload(&top_two, targets);
             if overload.iter().all(|overload| overload.abs() < TOLERANCE) {
                 return Some((pivots, biases));
@@ -188,6 +194,7 @@ impl Cloud<'_> {
                 excess = overload.iter().map(|overload| overload.max(0.0)).sum::<f64>()
                     / targets.iter().sum::<f64>();
                 shifts = self.shifts(&top_two, &overload);
+                homes = top_two.iter().map(|top| top.first).collect();
             } else {
                 stride *= 0.4;
             }
@@ -205,10 +212,22 @@ impl Cloud<'_> {
         ([vec![0.0; self.dim], axis].concat(), vec![0.0, -face])
     }
 
-    /// The two pivots that score highest for each row.
-    fn top_two(&self, pivots: &[f32], biases: &[f32]) -> Vec<TopTwo> {
+    /// The pivot that scores highest for each row.
+    pub fn homes(&self, pivots: &[f32], biases: &[f32]) -> Vec<u32> {
+        let (pivots, biases) =
+            (Columns::from_rows(self.dim, pivots), padded(biases.iter().copied(), f32::NEG_INFINITY));
         let chunks = self.local.chunks(rows_at_a_time(self.dim) * self.dim);
-        chunks.flat_map(|rows| Columns::from_rows(self.dim, rows).top_two_among(pivots, biases)).collect()
+        let tops =
+            chunks.flat_map(|rows| Columns::from_rows(self.dim, rows).top_two::<false>(&pivots, &biases));
+        tops.map(|top| top.first).collect()
+    }
+
+    /// The two that score highest for each row, in the vicinity of its part in `homes`.
+    fn top_two_near(&self, diagram: (&[f32], &[f32]), vicinity: &Vicinity, homes: &[u32]) -> Vec<TopTwo> {
+        let mut top_two = vec![TopTwo { first: 0, second: 0, lead: 0.0 }; homes.len()];
+        let members = grouped(diagram.1.len(), homes.iter().copied().zip(0..));
+        vicinity.top_two::<true>(self, diagram, &members, |row, top| top_two[row as usize] = top);
+        top_two
     }
 
     fn overload(&self, top_two: &[TopTwo], targets: &[f64]) -> Vec<f64> {
@@ -223,19 +242,24 @@ impl Cloud<'_> {
     /// Each face's conductance comes from its own rows, so parts of very different sizes all move at their own scale.
     fn shifts(&self, top_two: &[TopTwo], overload: &[f64]) -> Vec<f32> {
         let parts = overload.len();
-        let mut faces = vec![(0.0f32, 0.0f32); parts * parts];
-        for (top, &load) in top_two.iter().zip(self.loads) {
-            let (first, second) = (top.first as usize, top.second as usize);
-            let face = &mut faces[first.min(second) * parts + first.max(second)];
-            // Averaging roots keeps a few strays from setting the scale.
-            *face = (face.0 + load as f32, face.1 + load as f32 * top.lead.sqrt());
-        }
-        let mut wires = vec![Vec::new(); parts];
-        for (at, &(load, roots)) in faces.iter().enumerate().filter(|(_, face)| face.1 > 0.0) {
-            let conductance =
-                f64::from(load) * CONDUCTANCE * f64::from(load / roots) * f64::from(load / roots);
-            wires[at / parts].push((at % parts, conductance, f64::from(load)));
-            wires[at % parts].push((at / parts, conductance, f64::from(load)));
+        let rows = top_two.iter().zip(self.loads).map(|(top, &load)| {
+            (top.first.min(top.second), (top.first.max(top.second) as usize, load as f32, top.lead))
+        });
+        let (mut wires, mut faces) = (vec![Vec::new(); parts], vec![(0.0f32, 0.0f32); parts]);
+        for (part, rows) in grouped(parts, rows).into_iter().enumerate() {
+            for &(other, load, lead) in &rows {
+                // Averaging roots keeps a few strays from setting the scale.
+                faces[other] = (faces[other].0 + load, faces[other].1 + load * lead.sqrt());
+            }
+            for (other, ..) in rows {
+                let (load, roots) = std::mem::take(&mut faces[other]);
+                if roots > 0.0 {
+                    let conductance =
+                        f64::from(load) * CONDUCTANCE * f64::from(load / roots) * f64::from(load / roots);
+                    wires[part].push((other, conductance, f64::from(load)));
+                    wires[other].push((part, conductance, f64::from(load)));
+                }
+            }
         }
         let mut shifts = vec![0.0f64; parts];
         for _ in 0..40 {

@@ -260,6 +260,7 @@ impl Grower<'_> {
             targets,
             crossing_share: self.request.crossing_work_share,
             effort: effort.min(REFINING_ROWS_FEW_PARTS.max(REFINING_ROWS_PER_PART * parts)),
+            cancelled: self.cancelled,
         };
         let (mut pivots, mut biases) = start.clone();
         let refined = refine(cloud, &goal, &mut pivots, &mut biases);

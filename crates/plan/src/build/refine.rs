@@ -8,19 +8,15 @@
 //! that lies among them, so that a turn moves little load. What the descent wanted of the bias becomes the part's
 //! *price* (a Lagrange multiplier), and a part whose growth would save crossings is allowed a little more load.
 
-use std::ops::Range;
-
-use kestrel_partition::lanes::{Columns, Largest, dot, flat, padded, squares};
+use kestrel_partition::lanes::{dot, flat};
 use kestrel_partition::rounded;
-use kestrel_search::simd::{Floats, Kernel, LANES, Simd, set_bits, vectorised, with_simd};
+use kestrel_search::Cancelled;
+use kestrel_search::simd::LANES;
 
 use super::balance::Cloud;
+use super::crossings::{Count, Sums};
+use super::vicinity::Vicinity;
 use crate::tuning::descent::*;
-
-/// Rows scored together, so that each block of pivots is loaded once for all of them.
-const ROWS: usize = 6;
-/// One over the area under `(1 − t²)⁴`, which makes that a density.
-const KERNEL_HEIGHT: f32 = 1.23;
 
 /// What the descent is asked to do.
 pub struct Goal<'a> {
@@ -35,6 +31,8 @@ pub struct Goal<'a> {
     pub crossing_share: f64,
     /// How many rows the descent may score in all, which sets its time.
     pub effort: usize,
+    /// Once it is, the descent takes no further step.
+    pub cancelled: Cancelled<'a>,
 }
 
 /// What the descent leaves each part with.
@@ -51,17 +49,22 @@ pub fn refine(cloud: &Cloud, goal: &Goal, pivots: &mut Vec<f32>, biases: &mut [f
     let batch = (BATCH_ROWS_PER_PART * biases.len()).max(goal.effort / STEPS_MAX).min(rows);
     let mut count = Count {
         cloud,
-        goal,
+        footprints: goal.footprints,
+        homes: cloud.homes(pivots, biases),
         width: KERNEL_RADII * goal.radius,
         mean_load: cloud.loads.iter().sum::<f64>() / rows as f64,
         prices: vec![0.0; biases.len()],
         mean: 0.0,
     };
-    let nearest = Faces::new(dim, pivots, biases).nearest();
-    let mut parts = Vec::from_iter(pivots.chunks_exact(dim).zip(nearest).map(Part::new));
+    let mut vicinity = Vicinity::new(dim, (pivots, biases), pivots, COUNTED_FACES);
+    let mut parts = Vec::from_iter(pivots.chunks_exact(dim).zip(vicinity.spacings.clone()).map(Part::new));
     let (steps, total) = (goal.effort / batch, goal.targets.iter().sum::<f64>());
-    for step in 0..steps {
-        let sums = count.over(pivots, biases, step * batch..(step + 1) * batch);
+    for step in (0..steps).take_while(|_| !(goal.cancelled)()) {
+        if (step + 1) % VICINITY_STEPS == 0 {
+            let hinges = Vec::from_iter(parts.iter().flat_map(|part| part.hinge.iter().copied()));
+            vicinity = Vicinity::new(dim, (pivots, biases), &hinges, COUNTED_FACES);
+        }
+        let sums = count.over((pivots, biases), &vicinity, step * batch..(step + 1) * batch);
         let (left, fresh) = (1.0 - step as f32 / steps as f32, SMOOTHING.max(1.0 / (step + 1) as f32));
         // A turn wins back some of the load that a bias has shed, so the last steps have none.
         let turning = ((left - SETTLING_SHARE) / (1.0 - SETTLING_SHARE)).max(0.0);
@@ -86,7 +89,7 @@ pub fn refine(cloud: &Cloud, goal: &Goal, pivots: &mut Vec<f32>, biases: &mut [f
     for (at, (bias, part)) in biases.iter_mut().zip(&parts).enumerate() {
         *bias += dot(&exact[at * dim..][..dim], &part.hinge) - dot(&pivots[at * dim..][..dim], &part.hinge);
     }
-    let sums = count.over(pivots, biases, 0..rows);
+    let sums = count.over((pivots, biases), &vicinity, 0..rows);
     let crossed = sums.crossings.iter().map(|count| f64::from(count + 1.0));
     let all: f64 = crossed.clone().sum();
     Refined {
@@ -153,43 +156,6 @@ impl Part {
     }
 }
 
-/// The smooth count of crossings, plus what each row pays for its part.
-struct Count<'a> {
-    cloud: &'a Cloud<'a>,
-    goal: &'a Goal<'a>,
-    /// The depth beyond which a face no longer counts.
-    width: f32,
-    mean_load: f64,
-    /// What a row of mean load pays for lying in each part, as a share of `mean`.
-    prices: Vec<f32>,
-    /// The mean count for each row.
-    mean: f32,
-}
-
-impl Count<'_> {
-    /// Adds up these rows, whose numbers wrap around the cloud.
-    fn over(&self, pivots: &[f32], biases: &[f32], rows: Range<usize>) -> Sums {
-        let faces = Faces::new(self.cloud.dim, pivots, biases);
-        with_simd!(Kernel::chosen(), simd => vectorised!(simd, faces.sums(simd, self, rows)))
-    }
-}
-
-/// What a batch of rows adds up to, for each part. Each part's vectors fill whole blocks.
-struct Sums {
-    rows: usize,
-    /// The derivatives of the count by the pivot, and by the bias.
-    pivots: Vec<Floats>,
-    biases: Vec<f32>,
-    loads: Vec<f64>,
-    footprints: Vec<f64>,
-    /// Both into the part and out of it.
-    crossings: Vec<f32>,
-    /// The load, in mean rows, that a unit more of bias would attract.
-    flows: Vec<f32>,
-    /// The sum of the rows that would move, each times its flow.
-    movers: Vec<Floats>,
-}
-
 impl Sums {
     /// Each part's share of the rows' whole `load`, by its work or by its memory, whichever is more.
     /// Its price excuses a little of its work, and none of its memory.
@@ -215,164 +181,4 @@ impl Sums {
         }
         shares
     }
-}
-
-/// A diagram, laid out for the descent.
-struct Faces {
-    columns: Columns,
-    /// The pivots again, each in `width` blocks.
-    pivots: Vec<Floats>,
-    width: usize,
-    biases: Vec<Floats>,
-    /// One over the distance between each two pivots.
-    closeness: Vec<Floats>,
-}
-
-impl Faces {
-    fn new(dim: usize, pivots: &[f32], biases: &[f32]) -> Self {
-        let columns = Columns::from_rows(dim, pivots);
-        let mut closeness = Vec::with_capacity(biases.len() * biases.len().div_ceil(LANES));
-        with_simd!(Kernel::chosen(), simd => vectorised!(simd, {
-            for pivot in pivots.chunks_exact(dim) {
-                for block in columns.blocks() {
-                    let span = simd.root(simd.max(squares(simd, block, pivot), simd.splat(1e-12)));
-                    closeness.push(simd.div(simd.splat(1.0), span));
-                }
-            }
-        }));
-        Self {
-            columns,
-            pivots: pivots.chunks_exact(dim).flat_map(|pivot| padded(pivot.iter().copied(), 0.0)).collect(),
-            width: dim.div_ceil(LANES),
-            biases: padded(biases.iter().copied(), -1e30),
-            closeness,
-        }
-    }
-
-    /// The distance from each pivot to the nearest other.
-    fn nearest(&self) -> Vec<f32> {
-        let rows = self.closeness.chunks_exact(self.biases.len()).enumerate();
-        let nearest = |(own, row): (usize, &[Floats])| {
-            let others = flat(row)[..self.columns.len].iter().enumerate().filter(|other| other.0 != own);
-            1.0 / others.map(|other| *other.1).fold(1e-6, f32::max)
-        };
-        rows.map(nearest).collect()
-    }
-
-    #[inline(always)]
-    fn sums<S: Simd>(&self, simd: S, count: &Count, rows: Range<usize>) -> Sums {
-        let (dim, blocks, parts) = (self.columns.dim, self.biases.len(), self.columns.len);
-        let mut sums = Sums {
-            rows: rows.len(),
-            pivots: vec![Floats::default(); self.pivots.len()],
-            biases: vec![0.0; parts],
-            loads: vec![0.0; parts],
-            footprints: vec![0.0; parts],
-            crossings: vec![0.0; parts],
-            flows: vec![0.0; parts],
-            movers: vec![Floats::default(); self.pivots.len()],
-        };
-        let (mut scores, mut near) = (vec![Floats::default(); ROWS * blocks], Vec::new());
-        let mut vector = vec![Floats::default(); self.width];
-        for first in rows.clone().step_by(ROWS) {
-            let group: [usize; ROWS] = std::array::from_fn(|at| (first + at) % count.cloud.loads.len());
-            let vectors = group.map(|row| &count.cloud.local[row * dim..][..dim]);
-            let largest = self.score(simd, vectors, &mut scores);
-            for member in 0..ROWS.min(rows.end - first) {
-                let (row, (own, best)) = (group[member], largest[member].get(simd));
-                let own = own.min(parts - 1);
-                near.clear();
-                for (at, &closeness) in self.closeness[own * blocks..][..blocks].iter().enumerate() {
-                    let depths =
-                        simd.mul(simd.sub(simd.splat(best), scores[member * blocks + at]), closeness);
-                    for lane in set_bits(simd.above(simd.splat(count.width), depths)) {
-                        let other = at * LANES + lane;
-                        if other != own && other < parts {
-                            near.push(Near { other, depth: depths.0[lane], closeness: closeness.0[lane] });
-                        }
-                    }
-                }
-                sums.loads[own] += count.cloud.loads[row];
-                sums.footprints[own] += count.goal.footprints[row];
-                bytemuck::cast_slice_mut(&mut vector)[..dim].copy_from_slice(vectors[member]);
-                self.add_crossings(simd, count, (row, own, &vector), &near, &mut sums);
-            }
-        }
-        sums
-    }
-
-    /// Fills `scores` with each vector's score against every pivot, and returns the largest of each.
-    #[inline(always)]
-    fn score<S: Simd>(&self, simd: S, vectors: [&[f32]; ROWS], scores: &mut [Floats]) -> [Largest; ROWS] {
-        let mut largest = [const { Largest::new() }; ROWS];
-        for (at, block) in self.columns.blocks().enumerate() {
-            let mut totals = [self.biases[at]; ROWS];
-            for (axis, &pivots) in block.iter().enumerate() {
-                for (total, vector) in totals.iter_mut().zip(vectors) {
-                    *total = simd.fused(pivots, simd.splat(vector[axis]), *total);
-                }
-            }
-            for (member, total) in totals.into_iter().enumerate() {
-                largest[member].offer(simd, at, total);
-                scores[member * self.biases.len() + at] = total;
-            }
-        }
-        largest
-    }
-
-    /// A row at `t` widths from a face counts `(1 − t²)⁴`. Changing a pivot moves the face in proportion to the row's
-    /// foot on it, so each crossing adds a multiple of that foot to the derivatives of the face's two pivots.
-    #[inline(always)]
-    fn add_crossings<S: Simd>(
-        &self,
-        simd: S,
-        count: &Count,
-        (row, own, vector): (usize, usize, &[Floats]),
-        near: &[Near],
-        sums: &mut Sums,
-    ) {
-        let sharpness = 1.0 / count.width;
-        let load = (count.cloud.loads[row] / count.mean_load) as f32;
-        let nearest = near.iter().min_by(|a, b| a.depth.total_cmp(&b.depth)).map(|near| near.other);
-        for &Near { other, depth, closeness } in near {
-            let (t, steepness) = (depth * sharpness, sharpness * closeness);
-            let fall = 1.0 - t * t;
-            let cube = fall * fall * fall;
-            let mut push = 8.0 * t * cube * steepness;
-            // Only the nearest face can move the row to another part.
-            if nearest == Some(other) {
-                let flow = KERNEL_HEIGHT * cube * fall * steepness * load;
-                push -= flow * count.mean * (count.prices[own] - count.prices[other]);
-                for part in [own, other] {
-                    sums.flows[part] += flow;
-                    for (sum, &block) in sums.movers[part * self.width..].iter_mut().zip(vector) {
-                        *sum = simd.fused(block, simd.splat(flow), *sum);
-                    }
-                }
-            }
-            for (part, push) in [(own, -push), (other, push)] {
-                sums.crossings[part] += cube * fall;
-                sums.biases[part] += push;
-            }
-            for (at, &block) in vector.iter().enumerate() {
-                let (own, other) = (own * self.width + at, other * self.width + at);
-                let foot = simd.fused(
-                    simd.sub(self.pivots[other], self.pivots[own]),
-                    simd.splat(depth * closeness),
-                    block,
-                );
-                sums.pivots[other] = simd.fused(foot, simd.splat(push), sums.pivots[other]);
-                sums.pivots[own] = simd.fused(foot, simd.splat(-push), sums.pivots[own]);
-            }
-        }
-    }
-}
-
-/// A face within a row's width.
-struct Near {
-    /// The part beyond it.
-    other: usize,
-    depth: f32,
-    /// One over the distance between its two pivots.
-    closeness: f32,
 }

@@ -31,8 +31,10 @@ pub fn sampled_beyond(
     for &region in regions {
         let rows = &members[region as usize];
         let taken = rows.len().min(MEASURED_ROWS_MAX.div_ceil(regions.len()));
-        seen.extend(rows[..taken].iter().map(|&row| Seen {
-            distance: squared_distance(vector, density.vectors.vector(row)).sqrt(),
+        // The rows are scattered. Copied first, they are fetched together, and not each after the last one's sum.
+        let vectors = density.vectors.select(&Vec::from_iter(rows[..taken].iter().map(|&row| row as u32)));
+        seen.extend(rows.iter().zip(vectors.coords.chunks_exact(vectors.dim)).map(|(&row, other)| Seen {
+            distance: squared_distance(vector, other).sqrt(),
             region,
             points: density.sample[row].points * rows.len() as f64 / taken as f64,
         }));

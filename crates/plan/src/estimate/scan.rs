@@ -10,8 +10,8 @@ use rayon::prelude::*;
 
 use crate::tuning::{PROBES_PER_DISTRICT, rows_at_a_time};
 
-/// Rows tried against a block of probes together.
-const ROWS: usize = 8;
+/// Rows tried against a block of probes together. The sums of eight would not fit in AVX2's registers.
+const ROWS: usize = 6;
 /// The screen subtracts large terms, so it gives way by this share of them.
 const LENIENCE: f32 = 1e-4;
 
