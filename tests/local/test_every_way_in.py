@@ -295,7 +295,7 @@ def test_a_shuffled_counter_is_found_across_files_and_in_a_sample(rows, files, a
 def test_whole_numbers_that_are_distinct_or_sorted_by_chance_are_features(rows):
     rng = np.random.default_rng(0)
     cents, noise = rng.integers(10**7, size=rows), rng.random(rows)
-    for values in cents, np.sort(cents), np.sort(rng.integers(rows, size=rows)):
+    for values in cents, np.sort(cents), np.sort(rng.integers(rows, size=rows)), 3600 * np.arange(rows):
         assert len(kestrel.knn(pa.table({"cents": values, "x": noise}), 1).ids) == rows
 
 

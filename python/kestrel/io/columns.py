@@ -42,6 +42,8 @@ _LIKE_AN_ID_OR_A_MEASURE = re.compile(
 _COUNTED_ROWS_MIN = 16
 #: Whole numbers that never repeat are a counter's if chance would have made this many equal pairs among them.
 _PAIRS_BY_CHANCE = 14
+#: Longer even steps are more likely those of a clock.
+_COUNTER_STEP_MAX = 1000
 #: A message lists this many names at most.
 _NAMES_SHOWN = 8
 _REMEDY = "drop it, name it in id_column or keep, or list all the features in vector_column"
@@ -234,7 +236,7 @@ def counters(features: Iterable[tuple[str, Any]]) -> tuple[str, ...]:
 
 
 def _counts_rows(values: Any) -> bool:
-    """Whether these are whole numbers that are dealt out, each once, from any start and with any step.
+    """Whether these are whole numbers that are dealt out, each once, from any start and with one step.
 
     Then they leave no gap, or ascend mostly by single steps, or lie too densely to be distinct by chance.
     """
@@ -255,7 +257,9 @@ def _counts_rows(values: Any) -> bool:
         return False
     if not (gaps := np.diff(np.sort(whole))).all():
         return False
-    rows, steps = len(values), gaps // np.gcd.reduce(gaps)
+    if (step := np.gcd.reduce(gaps)) > _COUNTER_STEP_MAX:
+        return False
+    rows, steps = len(values), gaps // step
     is_in_order = (np.diff(whole) > 0).all() and np.median(steps) == 1
     return bool(steps.max() == 1 or is_in_order or rows**2 / 2 / int(steps.sum()) >= _PAIRS_BY_CHANCE)
 
