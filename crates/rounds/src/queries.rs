@@ -11,19 +11,20 @@
 //! A region's queries are dealt to its parts, so that a task's memory does not grow with their number.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use kestrel_partition::{Plan, Walk, read_layout};
 use kestrel_search::{Index, Lists, Points};
+use kestrel_tables::{Reason, Score, ScoreNotes};
 use kestrel_task::messages::{
     QUERIES, QUERY_ANSWERS, QUERY_IDS, QUERY_LISTS, Queries, QueryIds, QueryLists, REMOTE_QUERIES,
     RemoteQueries,
 };
-use kestrel_task::{JobSpec, Kind, QuerySet, Result, TaskId, TaskOutput};
+use kestrel_task::{JobSpec, Kind, QuerySet, Result, Scoring, TaskError, TaskId, TaskOutput};
 use rayon::prelude::*;
 use rustc_hash::FxHashMap;
 
-use crate::home::{build_index, store_rows};
+use crate::home::build_index;
 use crate::region::Segment;
 use crate::rows::{Group, group_rows, write_groups};
 use crate::{Context, as_planned, ids};
@@ -52,7 +53,7 @@ pub fn points_alone(spec: &JobSpec, queries: QuerySet) -> JobSpec {
         queries: None,
         segments: Some(1),
         parts: spec.parts.or(Some(parts_to_fit.max(parts_to_share).max(1) as u32)),
-        max_replication: None,
+        scores: None,
         ..spec.clone()
     }
 }
@@ -63,15 +64,8 @@ pub fn plan(task: TaskId, context: Context) -> Result<TaskOutput> {
     if spec.holds_queries(task.index) {
         return Ok(TaskOutput::default());
     }
-    let points_alone = as_planned(spec);
-    let mut output =
-        kestrel_plan::run_for(kestrel_plan::Lists::OfQueries { k: spec.k }, task, &points_alone, files)?;
-    if let Some(plan) = &mut output.plan {
-        // Nothing is known of where the queries lie, so only the move home can be forecast.
-        plan.chosen.replication = 1.0;
-        plan.alternatives = vec![plan.chosen.clone()];
-    }
-    Ok(output)
+    let lists = kestrel_plan::Lists::OfQueries { k: spec.k, rows: spec.result_rows() };
+    kestrel_plan::run_for(lists, task, &as_planned(spec), files)
 }
 
 /// The `Route` stage, for a shard of queries.
@@ -116,8 +110,12 @@ pub fn home(context: Context) -> Result<TaskOutput> {
     }
     let lists = search(context, &index, &queries.coords, &vec![f64::INFINITY; queries.len()])?;
     if plan.regions() == 1 {
-        let rows = Vec::from_iter(0..queries.len() as u32);
-        return store_rows(context, Kind::FinishRows, &queries.ids, index.points(), &lists, &rows, |_, _| ());
+        return store(context, &index.points().ids, &Vec::from_iter(0..queries.len()), |rows, group| {
+            for &row in rows {
+                let (positions, squared) = lists.row(row);
+                group.push_list(queries.ids[row], k, positions, squared);
+            }
+        });
     }
 
     let (region, part) = (context.index / parts, context.index % parts);
@@ -179,19 +177,48 @@ pub fn merge(context: Context) -> Result<TaskOutput> {
     lists.par_sort_by_key(|list| list.0);
 
     let (k, queries) = (context.spec.list_length(), Vec::from_iter(lists.chunk_by(|a, b| a.0 == b.0)));
-    let groups = Vec::from_iter(queries.chunks(group_rows(k)));
-    write_groups(context, Kind::FinishRows, &dictionary, &groups, |queries| {
-        let (mut group, mut near) = (Group::with_capacity(queries.len(), k, context.spec.metric), Vec::new());
-        let id = |slot: u32| dictionary[slot as usize];
-        for lists in *queries {
+    store(context, &dictionary, &queries, |queries, group| {
+        let (mut near, id) = (Vec::new(), |slot: u32| dictionary[slot as usize]);
+        for lists in queries {
             near.clear();
             near.extend(lists.iter().flat_map(|list| list.1.iter().copied().zip(list.2.iter().copied())));
             // This sort merges the runs that it finds.
             near.sort_by(|a: &(f64, u32), b| a.0.total_cmp(&b.0).then_with(|| id(a.1).cmp(&id(b.1))));
             group.push(ids[lists[0].0], k, near.iter().copied().take(k));
         }
-        group
     })
+}
+
+/// Stores the rows that `fill` makes of `queries`, a group at a time. If the job has scores, each is its row's k-distance.
+fn store<T: Sync>(
+    context: Context,
+    dictionary: &[u64],
+    queries: &[T],
+    fill: impl Fn(&[T], &mut Group) + Sync,
+) -> Result<TaskOutput> {
+    assert!(matches!(context.spec.scores, None | Some(Scoring::KDistance)), "queries have no other score");
+    let (k, has_scores) = (context.spec.list_length(), context.spec.scores.is_some());
+    let groups =
+        Vec::from_iter(queries.chunks(group_rows(k)).map(|some| (some, OnceLock::<Vec<Score>>::new())));
+    let make = |(some, scores): &(&[T], OnceLock<Vec<Score>>)| {
+        let mut group = Group::with_capacity(some.len(), k, context.spec.metric);
+        fill(some, &mut group);
+        let score = |list: &[f32]| Score { value: list[k - 1].min(f32::MAX), reason: Reason::Far };
+        if has_scores {
+            scores.get_or_init(|| group.distances.chunks(k).map(score).collect());
+        }
+        group
+    };
+    let output = write_groups(context, Kind::FinishRows, dictionary, &groups, make)?;
+    if has_scores && !groups.is_empty() && context.files.wants(Kind::FinishScores) {
+        // If only the scores were lost, no group has been made yet.
+        groups.par_iter().filter(|group| group.1.get().is_none()).for_each(|group| drop(make(group)));
+        let scores = Vec::from_iter(groups.iter().map(|group| &group.1.get().expect("it was made")[..]));
+        let notes = ScoreNotes { members: Some(&[]), ranks: None };
+        kestrel_tables::write_scores(context.files.create(Kind::FinishScores)?, &scores, notes)
+            .map_err(|error| TaskError::Storage(error.to_string()))?;
+    }
+    Ok(output)
 }
 
 fn search(context: Context, index: &Index, queries: &[f32], limits: &[f64]) -> Result<Lists> {

@@ -267,7 +267,8 @@ fn a_shard_is_read_from_the_copy_that_has_its_checksum() {
         nodes.folders[node].write_blob(&path, &parquet, Durability::Scratch).unwrap().checksum
     };
     let (_other, checksum) = (store(1, 13), store(0, 42).into());
-    let shard = Some(Shard { path: path.to_string(), checksum, rows: 2, holders: vec![DEAD, 0, 1] });
+    let shard =
+        Some(Shard { path: path.to_string(), checksum, rows: 2, left_out: None, holders: vec![DEAD, 0, 1] });
     let worker =
         nodes.worker(|_, _, files| Ok(TaskOutput { rows: files.shard()?.ids[0], ..TaskOutput::default() }));
     let receipt = worker.run(&Assignment { shard, ..nodes.assignment(Stage::Route, &[]) });
@@ -288,7 +289,7 @@ fn a_presample_is_the_same_from_the_ends_of_a_local_copy_as_from_a_whole_remote_
     for holder in [0, 1] {
         let stat = nodes.folders[holder as usize].write_blob(&path, &parquet, Durability::Scratch).unwrap();
         let (path, checksum) = (path.to_string(), stat.checksum.into());
-        let shard = Some(Shard { path, checksum, rows: 3_000_000, holders: vec![holder] });
+        let shard = Some(Shard { path, checksum, rows: 3_000_000, left_out: None, holders: vec![holder] });
         let receipt = worker.run(&Assignment { shard, ..nodes.assignment(Stage::Sample, &[]) });
         assert_eq!(rows(&receipt), (0..93_750).sum::<u64>());
     }

@@ -22,6 +22,9 @@ pub struct Setup {
     pub spec: JobSpec,
     /// The input, in the order of the shards' numbers.
     pub shards: Vec<StoredFile>,
+    /// The [rows to leave out](crate::protocol::Shard::left_out) of the shards that have any, by their paths.
+    #[serde(default)]
+    pub left_out: BTreeMap<String, String>,
     /// Above every attempt of every earlier coordinator.
     pub first_attempt: AttemptId,
     /// The job fails once it has been unable to do anything for this long.

@@ -426,9 +426,9 @@ impl Metrics {
         self.spec.max_replication
     }
 
-    /// The limit, if this much replication breaks it. The plan of a job with queries makes no such promise.
+    /// The limit, if this much replication breaks it.
     pub(crate) fn limit_broken_by(&self, replication: f64) -> Option<f64> {
-        self.limit().filter(|limit| replication > *limit && self.spec.queries.is_none())
+        self.limit().filter(|limit| replication > *limit)
     }
 
     fn warning(&self, replication: f64) -> Option<String> {

@@ -68,6 +68,9 @@ pub struct Shard {
     pub checksum: String,
     /// The points in it.
     pub rows: u64,
+    /// Those that the job does without, as a compressed bitmap.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub left_out: Option<String>,
     /// Best first.
     pub holders: Vec<NodeId>,
 }

@@ -118,7 +118,9 @@ pub fn forecast(spec: &JobSpec, density: &DensityModel, draft: &Draft, cancelled
     let mut totals =
         Totals { spec, density, loads, moved, remote, byte_model, block_share, without_support: Vec::new() };
 
-    let layouts = [Exchange::Sketch, Exchange::Direct].map(|exchange| totals.layout(exchange));
+    // Queries always travel whole.
+    let thrifty = if density.lists == Lists::OfPoints { Exchange::Sketch } else { Exchange::Direct };
+    let layouts = [thrifty, Exchange::Direct].map(|exchange| totals.layout(exchange));
     if density.lists == Lists::OfPoints {
         totals.withhold_support(&layouts);
     }
@@ -163,15 +165,22 @@ impl Totals<'_> {
     fn outlook(&self, layout: Layout, packed: f64) -> Outlook {
         let (Self { spec, loads, .. }, Layout { regions, segments, parts, exchange }) = (self, layout);
         let Bytes { kinds, crossing, error } = self.byte_model.bytes(layout, packed);
-        let (written, input_bytes) = (kinds.values().sum::<f64>(), spec.input_bytes().max(1) as f64);
+        let queries = self.density.lists.queries_per_point(spec);
+        let input_bytes = spec.input_bytes().max(1) as f64 * (1.0 + queries.unwrap_or(0.0));
+        let (written, lists) = (kinds.values().sum::<f64>(), queries.unwrap_or(1.0));
+        // Every point is indexed, however few lists there are.
+        let indexing = (1.0 - lists) * HOME_SECONDS_PER_POINT * costs::width(spec);
         let peak_points = self.peak_points(segments) * f64::from(segments);
         let slowdown = segments_slowdown(segments);
-        let home_seconds = Vec::from_iter(loads.iter().map(|load| slowdown * load.home_seconds));
+        let home_seconds = Vec::from_iter(
+            loads.iter().map(|load| slowdown * (lists * load.home_seconds + indexing.max(0.0) * load.points)),
+        );
         let later_seconds =
-            Vec::from_iter(loads.iter().map(|load| slowdown * load.remote.seconds(spec, exchange)));
+            Vec::from_iter(loads.iter().map(|load| slowdown * lists * load.remote.seconds(spec, exchange)));
         let (home, later) = (home_seconds.iter().sum::<f64>(), later_seconds.iter().sum::<f64>());
         // A region's files lie with its owner. Routed points, and the result's second copy, may lie on any node.
-        let result = spec.points as f64 * (8.0 + RESULT_BYTES_PER_NEIGHBOUR * spec.list_length() as f64);
+        let result =
+            lists * spec.points as f64 * (8.0 + RESULT_BYTES_PER_NEIGHBOUR * spec.list_length() as f64);
         let owned = crossing + self.state_bytes(layout) + result;
         let spread = written - crossing + if spec.workers > 1 { result } else { 0.0 };
         Outlook {

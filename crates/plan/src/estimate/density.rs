@@ -24,7 +24,17 @@ pub enum Lists {
     OfQueries {
         /// Their length. It decides how many copies of a vector travel, whatever k the points are planned with.
         k: usize,
+        /// How many queries there are. They are taken to lie as the points do.
+        rows: u64,
     },
+}
+
+impl Lists {
+    /// How many queries there are for each point.
+    pub(crate) fn queries_per_point(self, spec: &JobSpec) -> Option<f64> {
+        let Self::OfQueries { rows, .. } = self else { return None };
+        Some(rows as f64 / spec.points.max(1) as f64)
+    }
 }
 
 /// A probe's neighbourhood among all the job's points.
@@ -101,7 +111,7 @@ impl DensityModel {
             firsts.entry(key(row)).or_insert((row as u32, 0.0)).1 += 1.0;
         }
         let mass = spec.points as f64 / (sample.len() - survey.probes).max(1) as f64;
-        let k = if let Lists::OfQueries { k } = lists { k } else { spec.k };
+        let k = if let Lists::OfQueries { k, .. } = lists { k } else { spec.k };
         let moved = |others: f64| (f64::from(spec.shards) * (k + 1) as f64 / (1.0 + others * mass)).min(1.0);
 
         let ranked: Vec<RankedDistances> = (0..survey.probes)

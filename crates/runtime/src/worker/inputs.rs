@@ -11,6 +11,7 @@ use kestrel_store::{Checksum, Durability, ErrorKind, Held, Name, Sections, Store
 use kestrel_task::{Class, FileId, Input, Kind, Result, Section, TaskError, presample_rows};
 
 use super::kept::Piece;
+use super::left_out::drop_marked;
 use super::{Attempt, ShardLoader, malformed_assignment};
 use kestrel_scheduler::protocol::{AttemptId, NodeId, Read, Source};
 
@@ -95,7 +96,9 @@ impl Attempt<'_> {
         if (points.len(), points.dim) != (rows, dim) {
             return Err(TaskError::Malformed(format!("{name}: its rows are not those that were recorded")));
         }
-        Ok(points)
+        let Some(bitmap) = &shard.left_out else { return Ok(points) };
+        drop_marked(points, bitmap)
+            .ok_or_else(|| TaskError::Malformed(format!("{name}: its rows to leave out")))
     }
 
     /// The task's shard, from this node's cache or else from the object store.

@@ -7,6 +7,7 @@ mod attempts;
 mod flushing;
 mod inputs;
 mod kept;
+mod left_out;
 mod outputs;
 mod turn;
 

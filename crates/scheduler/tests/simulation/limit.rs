@@ -232,15 +232,15 @@ fn fixed_regions_whose_plan_is_over_the_limit_do_not_wait_for_a_slow_node() {
 }
 
 #[test]
-fn the_limit_does_not_hold_back_the_queries_of_fixed_regions() {
-    let seconds = |limit| {
+fn queries_get_helpers_only_if_the_limit_has_room_for_their_copies() {
+    let run = |limit| {
         let mut model = with_idle_nodes(8, 2.0).with_queries(6);
         (model.spec.regions, model.spec.max_replication) = (Some(2), limit);
-        let report = World::new(&model, 1, 0).run(&[]).unwrap();
-        assert!(moved_bytes(&report) > 0);
-        report.seconds
+        World::new(&model, 1, 0).run(&[]).unwrap()
     };
-    assert_eq!(seconds(Some(2.0)), seconds(None));
+    let [tight, ample, free] = [Some(2.0), Some(100.0), None].map(run);
+    assert!(moved_bytes(&ample) > 0 && ample.seconds == free.seconds);
+    assert!(moved_bytes(&tight) == 0 && tight.replication < ample.replication);
 }
 
 #[test]
