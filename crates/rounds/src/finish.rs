@@ -1,17 +1,19 @@
 //! Round 4: a segment merges what was found elsewhere into its home lists, and stores the rows of its open points.
 
-use std::sync::atomic::AtomicBool;
-use std::sync::atomic::Ordering::Relaxed;
-use std::vec::Drain;
+use std::ops::Range;
 
+use kestrel_search::simd::{Simd, vectorised, with_simd};
+use kestrel_search::{Index, Kernel};
+use kestrel_tables::Listed;
 use kestrel_task::messages::RemoteNeighbours;
-use kestrel_task::{Kind, Result, TaskOutput};
-use rayon::prelude::*;
+use kestrel_task::{JobSpec, Kind, Result, TaskOutput};
 
 use crate::Context;
 use crate::exchange::load_found;
+use crate::few_distances::FewDistances;
+use crate::open_lists::{ByPosition, OpenLists};
 use crate::pairs::Pairs;
-use crate::region::Segment;
+use crate::region::{Segment, first_copy};
 use crate::rows::{Group, GroupWriter, group_rows};
 use crate::scores::{Anchors, Wants};
 
@@ -26,57 +28,107 @@ pub fn finish(context: Context) -> Result<TaskOutput> {
     // that the part in hand found in other segments.
     let (mut dictionary, mut owners) = (points.ids.clone(), Vec::new());
     found.iter_mut().for_each(|found| enter(found, &mut dictionary, &mut owners));
-    let (shared, mut is_listed, mut wants) = (dictionary.len(), Vec::new(), Wants::default());
+    let (shared, mut wants) = (dictionary.len(), Wants::new(segment, points.len()));
 
     // Only one part's lists are in memory at a time, and only its pairs are held twice.
     let mut writer = GroupWriter::new(context, Kind::FinishRows);
     let anchors = Anchors::new(context);
-    let pairs = Pairs::of_each(found.iter().map(|found| &found.pairs));
+    let pairs = Vec::from_iter(found.iter().map(|found| Pairs::new(&found.pairs)));
     for lists in segment.open_lists() {
         let mut lists = lists?;
         enter(&mut lists.siblings, &mut dictionary, &mut owners);
-        is_listed.resize_with(owners.len(), AtomicBool::default);
         let sources = Vec::from_iter(found.iter().chain([&lists.siblings]));
-        let remote =
-            lists.group(k, &pairs, |source, at| (sources[source].squared[at], sources[source].pairs[at][1]));
-        lists.siblings = RemoteNeighbours::default();
-        let merge = |&first: &usize| {
-            let rows = first..lists.rows().len().min(first + group_rows(k));
-            let (mut group, mut merged, mut squared) =
-                (Group::with_capacity(rows.len(), k, context.spec.metric), Vec::new(), Vec::new());
-            for at in rows.clone() {
-                let position = lists.rows()[at];
-                // A vector with more than k copies has no neighbour elsewhere.
-                let found = remote.of(points.first_copy(position as usize, k) as u32);
-                let mut slots = lists.list(at, &index, found.iter().map(|new| new.0), &mut squared);
-                if !found.is_empty() {
-                    slots.clone_into(&mut merged);
-                    found.iter().for_each(|&new| insert(&mut squared, &mut merged, k, new, &dictionary));
-                    let last = (squared[squared.len() - 1], merged[merged.len() - 1]);
-                    for new in found.iter().filter(|&&new| !precedes(last, new, &dictionary)) {
-                        is_listed[new.1 as usize - points.len()].store(true, Relaxed);
-                    }
-                    slots = &merged;
-                }
-                group.push_list(points.ids[position as usize], k, slots, &squared);
+        let remote = lists.group(k, &pairs, |source, at| {
+            let squared = sources[source].squared[at];
+            Found {
+                squared,
+                bits: context.spec.metric.distance(squared).to_bits(),
+                slot: sources[source].pairs[at][1],
             }
-            anchors.note_indexed(&group, &dictionary, points, &lists.rows()[rows]);
-            group
-        };
-        let groups = Vec::from_iter((0..lists.rows().len()).step_by(group_rows(k)));
-        writer.write(&dictionary, &groups, merge)?;
-        if !context.files.wants(Kind::FinishRows) {
-            groups.par_iter().for_each(|group| drop(merge(group)));
+        });
+        lists.siblings = RemoteNeighbours::default();
+        let part = Part { spec: context.spec, index: &index, lists: &lists, remote, dictionary: &dictionary };
+        let merge = |rows: &Range<usize>| with_simd!(Kernel::chosen(), simd => vectorised!(simd, part.merge(simd, rows.clone())));
+        let count = lists.rows().len();
+        let groups = Vec::from_iter(
+            (0..count).step_by(group_rows(k)).map(|first| first..count.min(first + group_rows(k))),
+        );
+        if context.spec.scores.is_none() {
+            writer.write(&dictionary, &groups, merge)?;
+        } else {
+            let observe = |rows: &Range<usize>, group: &Group, listed: Listed| {
+                anchors.note_encoded(group, &listed.lowest_ids, points, &lists.rows()[rows.clone()]);
+                (listed.slots, Vec::from_iter(group.distances.chunks(k.max(1)).map(|list| list[k - 1])))
+            };
+            for (slots, k_distances) in writer.write_and_observe(&dictionary, &groups, merge, observe)? {
+                wants.note_group(slots, &k_distances);
+            }
         }
-        let kept = shared - points.len();
-        note_listed(&mut wants, dictionary.drain(shared..), owners.drain(kept..), is_listed.drain(kept..));
+        wants.note_owners(shared, dictionary.drain(shared..), owners.drain(shared - points.len()..));
     }
     let output = writer.finish()?;
     drop(pairs);
     drop(found);
-    note_listed(&mut wants, dictionary.drain(points.len()..), owners.drain(..), is_listed.drain(..));
-    wants.send(context, anchors.finish())?;
+    wants.note_owners(points.len(), dictionary.drain(points.len()..), owners.into_iter());
+    wants.send(dictionary, anchors.finish())?;
     Ok(output)
+}
+
+/// A neighbour from elsewhere.
+#[derive(Clone, Copy, Default)]
+struct Found {
+    squared: f64,
+    /// Those of its distance, as the result would have it.
+    bits: u32,
+    slot: u32,
+}
+
+/// One part's home lists, and what was found for them elsewhere.
+struct Part<'a> {
+    spec: &'a JobSpec,
+    index: &'a Index,
+    lists: &'a OpenLists,
+    remote: ByPosition<Found>,
+    dictionary: &'a [u64],
+}
+
+impl Part<'_> {
+    /// The final lists of some of the open points.
+    #[inline(always)]
+    fn merge<S: Simd>(&self, simd: S, rows: Range<usize>) -> Group {
+        let (&Self { index, lists, dictionary, .. }, k) = (self, self.spec.list_length());
+        let mut group = Group::with_capacity(rows.len(), k, self.spec.metric);
+        let (mut few, mut merged, mut squared) = (FewDistances::default(), Vec::new(), Vec::new());
+        for at in rows {
+            let position = lists.rows()[at];
+            // A vector with more than k copies has no neighbour elsewhere.
+            let (id, found) = (dictionary[position as usize], self.remote.of(first_copy(index, position, k)));
+            if let Some(stored) = lists.stored(at) {
+                if found.is_empty() {
+                    group.push_stored(id, k, lists.neighbours(at), stored);
+                    continue;
+                }
+                // Rounding is monotone, so distances that all differ as float32 values are ranked rightly by those.
+                if let Some(few) = few.rank(simd, stored, found.iter().map(|new| new.bits))
+                    && let Some(places) = few.places()
+                {
+                    let slots = lists.neighbours(at).iter().copied().chain(found.iter().map(|new| new.slot));
+                    group.push_ranked(id, k, slots, few.bits(), places);
+                    continue;
+                }
+            }
+            let mut slots = lists.list(at, index, found.iter().map(|new| new.squared), &mut squared);
+            if !found.is_empty() {
+                slots.clone_into(&mut merged);
+                found.iter().for_each(|new| {
+                    insert(&mut squared, &mut merged, k, (new.squared, new.slot), dictionary)
+                });
+                slots = &merged;
+            }
+            group.push_list(id, k, slots, &squared);
+        }
+        group
+    }
 }
 
 /// Moves the ids of `found` to the dictionary, and makes its pairs name their slots.
@@ -86,13 +138,6 @@ fn enter(found: &mut RemoteNeighbours, dictionary: &mut Vec<u64>, owners: &mut V
     assert!(u32::try_from(dictionary.len()).is_ok(), "a region has fewer than 2^32 neighbours");
     found.pairs.iter_mut().for_each(|pair| pair[1] += first as u32);
     owners.extend(std::mem::take(&mut found.owners));
-}
-
-/// Notes the owners of those foreign points that are in some list.
-fn note_listed(wants: &mut Wants, ids: Drain<u64>, owners: Drain<u32>, is_listed: Drain<AtomicBool>) {
-    for ((id, owner), _) in ids.zip(owners).zip(is_listed).filter(|(_, is_listed)| is_listed.load(Relaxed)) {
-        wants.add(owner, id);
-    }
 }
 
 /// Lets a squared distance and a slot compete for a place in an ascending list of at most `k`.

@@ -10,7 +10,7 @@ use kestrel_task::messages::{HOME_LISTS, HomeLists, RemoteNeighbours, SEGMENT_MA
 use kestrel_task::{Metric, Result};
 use rayon::prelude::*;
 
-use crate::pairs::Pairs;
+use crate::pairs::{Pairs, band_of};
 use crate::ragged::Ragged;
 use crate::region::Segment;
 
@@ -114,13 +114,18 @@ impl OpenLists {
         value: impl Fn(usize, usize) -> T + Copy,
     ) -> ByPosition<T> {
         let (first, last) = (self.rows[0].saturating_sub(before as u32), self.rows[self.rows.len() - 1]);
-        let siblings = Pairs::new(&self.siblings.pairs);
-        let sources = Vec::from_iter(sources.iter().chain([&siblings]));
-        let places: Vec<_> =
-            sources.par_iter().with_max_len(1).map(|pairs| pairs.places(first, last)).collect();
-        let ours = sources.iter().zip(&places).enumerate().flat_map(|(source, (pairs, places))| {
-            places.iter().map(move |&at| (pairs.position(at) - first, (source, at as usize)))
-        });
+        let bands = band_of(first)..band_of(last) + 1;
+        let places = Vec::from_iter(sources.iter().map(|pairs| pairs.places(bands.clone())));
+        let in_band = |band: usize| {
+            sources.iter().zip(&places).enumerate().flat_map(move |(source, (pairs, places))| {
+                pairs.positions(places[band].clone()).map(move |(position, at)| (position, (source, at)))
+            })
+        };
+        let siblings =
+            self.siblings.pairs.iter().enumerate().map(|(at, pair)| (pair[0], (sources.len(), at)));
+        let ours = ((0..bands.len()).flat_map(in_band).chain(siblings))
+            .filter(|(position, _)| (first..=last).contains(position))
+            .map(|(position, key)| (position - first, key));
         let values = Ragged::grouped((last + 1 - first) as usize, ours, |(source, at)| value(source, at));
         ByPosition { first, values }
     }
@@ -186,11 +191,15 @@ impl OpenLists {
         self.length - squared.len()
     }
 
-    fn neighbours(&self, at: usize) -> &[u32] {
+    /// The positions of the neighbours of the open point `at`, nearest first.
+    #[inline]
+    pub fn neighbours(&self, at: usize) -> &[u32] {
         &self.positions[at * self.length..][..self.length]
     }
 
-    fn stored(&self, at: usize) -> Option<&[u32]> {
+    /// The bits of their distances as the result has them, if those were stored.
+    #[inline]
+    pub fn stored(&self, at: usize) -> Option<&[u32]> {
         Some(&self.distances.as_ref()?[at * self.length..][..self.length])
     }
 }

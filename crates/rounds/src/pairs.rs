@@ -1,65 +1,82 @@
 //! Finding, among all of a segment's pairs with other regions, those of one part.
 //!
-//! Sorting the pairs by part would hold them twice, so every part looks through them all. It reads only a *tag* of each,
-//! which is the leading byte of its position.
+//! Each source's pairs are put in the order of their *bands* of positions, in place, since they may fill much of the memory.
+//! A band's pairs then lie together in each source, and are few enough to be grouped by position within the cache.
 
-use rayon::prelude::*;
+use std::ops::Range;
 
-/// Pairs that each begin with a position.
-pub struct Pairs<'a> {
-    pairs: &'a [[u32; 2]],
-    /// The low bits that a position loses to become a tag.
-    shift: u32,
-    /// The last block is padded with zeros.
-    tags: Vec<[u8; 64]>,
+/// A band has two to this power of positions.
+const BAND_BITS: u32 = 13;
+
+/// The band of a position.
+#[inline]
+pub fn band_of(position: u32) -> usize {
+    (position >> BAND_BITS) as usize
 }
 
-impl<'a> Pairs<'a> {
-    /// Tags the pairs of one source.
-    pub fn new(pairs: &'a [[u32; 2]]) -> Self {
-        let shift = 24u32.saturating_sub(pairs.iter().fold(0, |all, pair| all | pair[0]).leading_zeros());
-        let tag = |pairs: &[[u32; 2]]| {
-            let mut tags = [0; 64];
-            tags.iter_mut().zip(pairs).for_each(|(tag, pair)| *tag = (pair[0] >> shift) as u8);
-            tags
-        };
-        Self { pairs, shift, tags: pairs.chunks(64).map(tag).collect() }
-    }
+/// Where each band would begin if the pairs were in order, and then where the last would end.
+fn band_starts(pairs: &[[u32; 2]]) -> Vec<usize> {
+    let mut starts = vec![0; pairs.iter().map(|pair| pair[0]).max().map_or(0, band_of) + 2];
+    pairs.iter().for_each(|pair| starts[band_of(pair[0]) + 1] += 1);
+    (1..starts.len()).for_each(|band| starts[band] += starts[band - 1]);
+    starts
+}
 
-    /// Tags those of several, side by side.
-    pub fn of_each(sources: impl Iterator<Item = &'a Vec<[u32; 2]>>) -> Vec<Self> {
-        Vec::from_iter(sources).into_par_iter().map(|pairs| Self::new(pairs)).collect()
-    }
+fn are_arranged(pairs: &[[u32; 2]]) -> bool {
+    pairs.is_sorted_by_key(|pair| band_of(pair[0]))
+}
 
-    /// The position of the pair at this place.
-    #[inline]
-    pub fn position(&self, place: u32) -> u32 {
-        self.pairs[place as usize][0]
+/// Puts pairs that each begin with a position in the order of their bands. `swap` does the same to whatever goes with them.
+///
+/// Each step sends one pair to its band, and leaves the one that it displaces for the next sweep. So no step waits for the last.
+#[inline]
+pub fn arrange(pairs: &mut [[u32; 2]], mut swap: impl FnMut(usize, usize)) {
+    if are_arranged(pairs) {
+        return;
     }
-
-    /// The places, ascending, of the pairs whose positions are from `first` to `last`.
-    pub fn places(&self, first: u32, last: u32) -> Vec<u32> {
-        let [low, high] = [first, last].map(|position| (position >> self.shift).min(255) as u8);
-        let mut places = Vec::new();
-        for (tags, start) in self.tags.iter().zip((0u32..).step_by(64)) {
-            let mut flags = [0; 64];
-            flags
-                .iter_mut()
-                .zip(tags)
-                .for_each(|(flag, tag)| *flag = u8::from(tag.wrapping_sub(low) <= high - low));
-            let words: [u64; 8] = bytemuck::cast(flags);
-            // The product gathers the lowest bits of eight bytes in its top byte.
-            let bits = |word: &u64| word.wrapping_mul(0x0102_0408_1020_4080) >> 56;
-            let mut mask = words.iter().rev().fold(0, |mask, word| mask << 8 | bits(word));
-            while mask != 0 {
-                places.push(start + mask.trailing_zeros());
-                mask &= mask - 1;
+    let starts = band_starts(pairs);
+    let (mut next, mut unfinished) = (starts.clone(), Vec::from_iter(0..starts.len() - 1));
+    while !unfinished.is_empty() {
+        for &band in &unfinished {
+            for at in next[band]..starts[band + 1] {
+                let place = &mut next[band_of(pairs[at][0])];
+                pairs.swap(at, *place);
+                swap(at, *place);
+                *place += 1;
             }
         }
-        places.retain(|&place| {
-            self.pairs.get(place as usize).is_some_and(|pair| (first..=last).contains(&pair[0]))
-        });
-        places
+        unfinished.retain(|&band| next[band] < starts[band + 1]);
+    }
+}
+
+/// The pairs of one source, in the order of their bands.
+pub struct Pairs<'a>(&'a [[u32; 2]]);
+
+impl<'a> Pairs<'a> {
+    /// # Panics
+    /// Unless they have been [`arrange`]d.
+    pub fn new(pairs: &'a [[u32; 2]]) -> Self {
+        assert!(are_arranged(pairs), "the pairs are out of order");
+        Self(pairs)
+    }
+
+    /// The positions of the pairs at these places, each with its place.
+    #[inline]
+    pub fn positions(&self, places: Range<usize>) -> impl Iterator<Item = (u32, usize)> + Clone {
+        self.0[places.clone()].iter().map(|pair| pair[0]).zip(places)
+    }
+
+    /// The places of the pairs of each of these bands.
+    pub fn places(&self, bands: Range<usize>) -> Vec<Range<usize>> {
+        let start = |band, among: Range<usize>| {
+            among.start + self.0[among].partition_point(|pair| band_of(pair[0]) < band)
+        };
+        let mut rest = start(bands.start, 0..self.0.len())..start(bands.end, 0..self.0.len());
+        let take = |band| {
+            let end = start(band + 1, rest.clone());
+            std::mem::replace(&mut rest.start, end)..end
+        };
+        bands.map(take).collect()
     }
 }
 
@@ -71,13 +88,18 @@ mod tests {
     use super::*;
 
     proptest! {
-        /// The range is drawn at a scale of its own, so it may lie within one tag, or beyond them all.
+        /// The pairs may lie in one band or in hundreds, and the bands that are asked for may lie beyond them all.
         #[test]
-        fn a_range_gets_exactly_its_pairs(positions in vec(any::<u32>(), 0..300), ends: [u32; 2], shift in 1..31u32, lean in 0..3u32) {
-            let pairs = Vec::from_iter(positions.iter().map(|position| [position >> shift, 7]));
-            let [first, last] = [ends[0].min(ends[1]), ends[0].max(ends[1])].map(|end| end >> (shift + lean - 1));
-            let expected = (0..).zip(&pairs).filter(|(_, pair)| (first..=last).contains(&pair[0]));
-            prop_assert_eq!(Pairs::new(&pairs).places(first, last), Vec::from_iter(expected.map(|(place, _)| place)));
+        fn a_band_gets_exactly_its_pairs(positions in vec(any::<u32>(), 0..300), shift in 10..21u32, first in 0..9usize, count in 0..40usize) {
+            let drawn = Vec::from_iter(positions.iter().zip(0..).map(|(position, at)| [position >> shift, at]));
+            let (mut pairs, mut origins) = (drawn.clone(), Vec::from_iter(0..drawn.len() as u32));
+            arrange(&mut pairs, |a, b| origins.swap(a, b));
+            prop_assert!(pairs.iter().map(|pair| &pair[1]).eq(&origins));
+            for (places, band) in Pairs::new(&pairs).places(first..first + count).into_iter().zip(first..) {
+                let mut found = pairs[places].to_vec();
+                found.sort_by_key(|pair| pair[1]);
+                prop_assert_eq!(found, Vec::from_iter(drawn.iter().copied().filter(|pair| band_of(pair[0]) == band)));
+            }
         }
     }
 }

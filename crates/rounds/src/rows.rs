@@ -2,7 +2,7 @@
 
 use std::io::Write;
 
-use kestrel_tables::{EncodedGroup, ResultWriter, Rows, Written, encode_group};
+use kestrel_tables::{EncodedGroup, Listed, ResultWriter, Rows, Written, encode_group};
 use kestrel_task::{JobSpec, Kind, Metric, Result, TaskError, TaskOutput};
 use rayon::prelude::*;
 
@@ -22,8 +22,8 @@ impl Group {
         Self {
             metric,
             ids: Vec::with_capacity(rows),
-            slots: Vec::with_capacity(rows * k),
-            distances: Vec::with_capacity(rows * k),
+            slots: Vec::with_capacity(rows * k + 1),
+            distances: Vec::with_capacity(rows * k + 1),
         }
     }
 
@@ -44,6 +44,42 @@ impl Group {
         self.ids.push(id);
         self.slots.extend_from_slice(slots);
         self.distances.extend(squared.iter().map(|&squared| metric.distance(squared)));
+    }
+
+    /// The same for a list that is among these `slots`, whose distances have these `bits`, and which have these `places`
+    /// in ascending order. Those from the k-th place on are left out.
+    #[inline(always)]
+    pub fn push_ranked(
+        &mut self,
+        id: u64,
+        k: usize,
+        slots: impl Iterator<Item = u32>,
+        bits: &[u32],
+        places: &[u32],
+    ) {
+        assert!(places.len() >= k, "a short list was about to be stored");
+        let start = self.slots.len();
+        self.ids.push(id);
+        // All that are left out go to one spare place, which takes no branch.
+        self.slots.resize(start + k + 1, 0);
+        self.distances.resize(start + k + 1, 0.0);
+        let (list, distances, mut at) = (&mut self.slots[start..], &mut self.distances[start..], 0);
+        slots.for_each(|slot| {
+            let place = k.min(places[at] as usize);
+            (list[place], distances[place]) = (slot, f32::from_bits(bits[at]));
+            at += 1;
+        });
+        self.slots.pop();
+        self.distances.pop();
+    }
+
+    /// The same for a list whose distances are known as the result has them.
+    #[inline]
+    pub fn push_stored(&mut self, id: u64, k: usize, slots: &[u32], bits: &[u32]) {
+        assert_eq!([slots.len(), bits.len()], [k; 2], "a short list was about to be stored");
+        self.ids.push(id);
+        self.slots.extend_from_slice(slots);
+        self.distances.extend_from_slice(bytemuck::cast_slice(bits));
     }
 
     fn rows<'a>(&'a self, spec: &JobSpec, dictionary: &'a [u64]) -> Rows<'a> {
@@ -110,20 +146,41 @@ impl<'a> GroupWriter<'a> {
                 self.sunk + groups.par_iter().map(put).try_reduce(Written::default, |a, b| Ok(a + b))?;
             return Ok(());
         }
-        if self.file.is_none() {
+        self.write_and_observe(dictionary, groups, fill, |_, _, _| ()).map(drop)
+    }
+
+    /// The same, and returns what `observe` makes of each group, even if the file is not wanted. The job must have no row sink.
+    pub fn write_and_observe<T: Sync, U: Send>(
+        &mut self,
+        dictionary: &[u64],
+        groups: &[T],
+        fill: impl Fn(&T) -> Group + Sync,
+        observe: impl Fn(&T, &Group, Listed) -> U + Sync,
+    ) -> Result<Vec<U>> {
+        let Self { context, kind, .. } = *self;
+        let mut observed = Vec::with_capacity(groups.len());
+        if self.file.is_none() && !groups.is_empty() && context.files.wants(kind) {
             let (sink, leaves_room) = (context.files.create(kind)?, context.files.leaves_room_for_scores());
             self.file = Some(ResultWriter::new(sink, leaves_room).map_err(storage)?);
         }
-        let file = self.file.as_mut().expect("it was just made");
+        let encode = |each: &T| {
+            let group = fill(each);
+            let mut encoded = encode_group(group.rows(context.spec, dictionary));
+            (observe(each, &group, std::mem::take(&mut encoded.listed)), encoded)
+        };
         for wave in groups.chunks(rayon::current_num_threads()) {
             context.check_cancelled()?;
-            let encode = |group: Group| encode_group(group.rows(context.spec, dictionary));
-            let write = || self.encoded.drain(..).try_for_each(|group| file.append(group));
-            let (written, next) = rayon::join(write, || wave.par_iter().map(&fill).map(encode).collect());
+            let write = || match &mut self.file {
+                Some(file) => self.encoded.drain(..).try_for_each(|group| file.append(group)),
+                None => Ok(()),
+            };
+            let (written, (seen, next)): (_, (Vec<_>, _)) =
+                rayon::join(write, || wave.par_iter().map(encode).unzip());
             written.map_err(storage)?;
+            observed.extend(seen);
             self.encoded = next;
         }
-        Ok(())
+        Ok(observed)
     }
 
     /// Ends the file.

@@ -15,7 +15,9 @@ pub use error::{Problem, TableError};
 pub use id_type::IdType;
 pub use read::{DIM_MAX, Element, IdSource, Input, InputOptions, decode_shard_head, digest_of, hash_keys};
 pub use read::{HASHED_BLOCK_BYTES, InputFile, hash_blocks};
-pub use write::{EncodedGroup, ResultWriter, Rows, Written, encode_group, encode_shard, shard_head_bytes};
+pub use write::{
+    EncodedGroup, Listed, ResultWriter, Rows, Written, encode_group, encode_shard, shard_head_bytes,
+};
 pub use write::{
     Reason, Score, ScoreNotes, StoredRows, attach_columns, cast_ids, cast_ids_in_place, count_rows,
     fill_scores, write_scores,

@@ -10,7 +10,7 @@ use kestrel_task::messages::{
 };
 use kestrel_task::{Exchange, Metric, Result};
 use rayon::prelude::*;
-use rustc_hash::FxHashMap;
+use xxhash_rust::xxh3::xxh3_64;
 
 use super::candidates::{Block, Collector, Extent, Finding, Receiver};
 use super::crowds::{Crowds, ExactPair, Least, keep_nearest};
@@ -18,7 +18,7 @@ use super::distances::{read_distances, write_distances};
 use super::tuning;
 use crate::radius::{FINAL, length};
 use crate::ragged::Ragged;
-use crate::region::Segment;
+use crate::region::{Segment, prefetch};
 
 /// Stands for any squared distance whose root is too large for a float32.
 const BEYOND_FLOAT32: f64 = 1e300;
@@ -104,7 +104,7 @@ impl Collector for Ranked {
         let forward = candidates.iter().filter(|found| point.radius != FINAL && found.squared <= limit);
         self.forward.offer(k, |offered| {
             for found in forward {
-                let ids = &points.ids[points.copies(found.position as usize, k)];
+                let ids = &points.ids[receiver.copies(found.position)];
                 offered.extend(ids.iter().map(|&id| (found.squared.to_bits(), id, lane)));
             }
         });
@@ -133,23 +133,18 @@ pub fn reply(
 ) -> (Option<(Answers, ExactDistances)>, Vec<RemoteNeighbours>) {
     let rows = lanes.last_mut().map(|last| std::mem::take(&mut last.forward)).unwrap_or_default();
     let total = rows.total();
-    let (mut uses, mut told, mut exact) =
-        (Vec::with_capacity(total), Ragged::default(), Vec::with_capacity(total));
-    let (mut ids, mut id_lanes, mut places) = (Vec::new(), Vec::new(), FxHashMap::default());
+    let (mut ids, mut id_lanes) = (Vec::with_capacity(total), Vec::with_capacity(total));
+    let (mut told, mut exact) = (Ragged::default(), Vec::with_capacity(total));
     told.reserve(block.incoming.points.len(), total);
     rows.consume(|nearest| {
         told.push(nearest.iter().map(|&(squared, ..)| precision.bits(f64::from_bits(squared))));
         for &(squared, id, lane) in nearest.iter().rev() {
-            uses.push(*places.entry(id).or_insert_with(|| {
-                ids.push(id);
-                id_lanes.push(lane);
-                ids.len() as u32 - 1
-            }));
+            ids.push(id);
+            id_lanes.push(lane);
             exact.push(f64::from_bits(squared));
         }
     });
-    let known = FxHashMap::from_iter(known.iter().zip(0u32..));
-    let known = Vec::from_iter(ids.iter().map(|id| known.get(id).copied()));
+    let (uses, known) = number_ids(&mut ids, &mut id_lanes, known);
     let new = Vec::from_iter(ids.iter().zip(&known).filter(|(_, place)| place.is_none()).map(|(&id, _)| id));
     let radii = block.incoming.points.iter().map(|point| point.radius);
     let answers = (!ids.is_empty()).then(|| Answers {
@@ -162,6 +157,46 @@ pub fn reply(
     });
     let reverse = lanes.into_iter().map(|ranked| name_copies(block, ranked.reverse)).collect();
     (answers.map(|answers| (answers, ExactDistances(exact))), reverse)
+}
+
+/// Leaves only the first use of each of the `ids`, with its lane. Returns which of those each use was, and the place of each
+/// of those among the `known` ids.
+///
+/// The table holds only places in `ids`, and is probed ahead, since a large sender's would outgrow the cache.
+fn number_ids(ids: &mut Vec<u64>, lanes: &mut Vec<u32>, known: &[u64]) -> (Vec<u32>, Vec<Option<u32>>) {
+    const EMPTY: u32 = u32::MAX;
+    const AHEAD: usize = 32;
+    let mut table = vec![EMPTY; 2 * ids.len() + 1];
+    let size = table.len();
+    let start = |id: u64| ((u128::from(xxh3_64(&id.to_le_bytes())) * size as u128) >> 64) as u32;
+    let find = |table: &[u32], ids: &[u64], id: u64, start: u32| {
+        let mut at = start as usize;
+        while table[at] != EMPTY && ids[table[at] as usize] != id {
+            at = if at + 1 == size { 0 } else { at + 1 };
+        }
+        at
+    };
+    let (mut uses, mut count) = (Vec::from_iter(ids.iter().map(|&id| start(id))), 0);
+    for at in 0..ids.len() {
+        if at % AHEAD == 0 {
+            prefetch(&table, 1, uses[at..].chunks(AHEAD).nth(1).unwrap_or_default());
+        }
+        let entry = find(&table, ids, ids[at], uses[at]);
+        if table[entry] == EMPTY {
+            (table[entry], ids[count], lanes[count]) = (count as u32, ids[at], lanes[at]);
+            count += 1;
+        }
+        uses[at] = table[entry];
+    }
+    ids.truncate(count);
+    lanes.truncate(count);
+    let mut places = vec![None; count];
+    for (&id, place) in known.iter().zip(0..) {
+        if let Some(known) = places.get_mut(table[find(&table, ids, id, start(id))] as usize) {
+            *known = Some(place);
+        }
+    }
+    (uses, places)
 }
 
 /// Reverse matches with distinct vectors, as matches with each of their ids.

@@ -7,7 +7,7 @@ use kestrel_codec::{
     Grid, pack, read_ids, read_lists, read_numbers, read_sketches, unpack, write_ids, write_lists,
     write_numbers, write_sketches,
 };
-use kestrel_search::{Index, Points};
+use kestrel_search::Index;
 use kestrel_task::messages::{
     CandidateLists, Code, ExpectedDistances, Identities, RemotePoint, RemotePoints,
 };
@@ -15,7 +15,7 @@ use kestrel_task::{JobSpec, Layout};
 
 use super::stash::{stash, unstash};
 use crate::ragged::Ragged;
-use crate::region::Segment;
+use crate::region::{Segment, copies};
 
 /// Remote points as they are known so far.
 #[derive(Default)]
@@ -198,14 +198,14 @@ impl Incoming {
 /// The ids of the vectors at these positions, as a message and as they are. Ties go to the lower id, so only a vector's first `k` copies can be
 /// a stranger's neighbours.
 pub fn write_identities(
-    points: &Points,
+    index: &Index,
     k: usize,
     positions: impl Iterator<Item = u32>,
 ) -> (Identities, Vec<u64>) {
     let (mut repeats, mut ids) = (Vec::new(), Vec::new());
-    for copies in positions.map(|position| points.copies(position as usize, k)) {
+    for copies in positions.map(|position| copies(index, position, k)) {
         repeats.push(copies.len() as u32 - 1);
-        ids.extend_from_slice(&points.ids[copies]);
+        ids.extend_from_slice(&index.points().ids[copies]);
     }
     (Identities { repeats: write_numbers(&repeats), ids: write_ids(&ids) }, ids)
 }

@@ -7,14 +7,17 @@
 use std::ops::Range;
 
 use kestrel_codec::{read_sorted, write_sorted};
+use kestrel_search::Kernel;
+use kestrel_search::simd::{Simd, vectorised, with_simd};
 use kestrel_task::messages::{ExactDistances, GATHERED, RemoteNeighbours, TIE_BREAKS, TIES, TOLD, Ties};
 use kestrel_task::{Result, TaskOutput};
 use rayon::prelude::*;
 
 use super::answers::{Precision, gather};
 use crate::Context;
+use crate::few_distances::FewDistances;
 use crate::open_lists::Accuracy;
-use crate::pairs::Pairs;
+use crate::pairs::{Pairs, arrange};
 use crate::region::Segment;
 
 /// The source of every distance that is known exactly.
@@ -28,7 +31,7 @@ struct Entry {
     bits: u32,
     /// Which of the answering regions told it, or [`EXACT`].
     source: u32,
-    /// Its place among that region's answers.
+    /// Its place among that region's pairs, once they have been arranged.
     place: u32,
 }
 
@@ -42,8 +45,20 @@ impl Entry {
 pub fn merge(context: Context) -> Result<TaskOutput> {
     let segment = Segment::of(context)?;
     let (index, precision) = (segment.unsearched_index()?, Precision::of(segment));
-    let [mut told, found] = gather(segment)?;
-    let (pairs, mut tied) = (Pairs::of_each(told.iter().chain(&found).map(|from| &from.pairs)), Vec::new());
+    let [mut told, mut found] = gather(segment)?;
+    found.par_iter_mut().for_each(arrange_found);
+    let arrange_told = |from: &mut RemoteNeighbours| {
+        let mut places = Vec::from_iter(0..from.pairs.len() as u32);
+        arrange(&mut from.pairs, |a, b| {
+            from.squared.swap(a, b);
+            places.swap(a, b);
+        });
+        places
+    };
+    // For each pair, its place among its region's answers.
+    let told_at: Vec<_> = told.par_iter_mut().map(arrange_told).collect();
+    let pairs = Vec::from_iter(told.iter().chain(&found).map(|from| Pairs::new(&from.pairs)));
+    let mut tied = Vec::new();
     let mut places = vec![Vec::new(); told.len()];
     for lists in segment.open_distances() {
         let lists = lists?;
@@ -54,11 +69,18 @@ pub fn merge(context: Context) -> Result<TaskOutput> {
         });
         let tied_in = |rows: Range<usize>| {
             let (mut squared, mut entries, mut tied) = (Vec::new(), Vec::new(), Vec::new());
-            for at in rows {
+            let mut few = FewDistances::default();
+            with_simd!(Kernel::chosen(), simd => vectorised!(simd, for at in rows {
                 let remote = remote.of(lists.rows()[at]);
                 let rounded = remote.iter().filter(|entry| entry.source != EXACT);
                 // Nothing that is nearer than every rounded distance can tie with one.
                 let Some(least) = rounded.map(|entry| entry.bits).min() else { continue };
+                if let Some(stored) = lists.stored(at)
+                    && let Some(few) = few.rank(simd, stored, remote.iter().map(|entry| entry.bits))
+                    && few.places().is_some()
+                {
+                    continue;
+                }
                 let exact = |squared: f64| Entry::new(precision, squared, EXACT, 0);
                 lists.far_end(at, &index, Accuracy::Rounded, &mut squared, |_, nearest| {
                     exact(nearest).bits < least
@@ -66,23 +88,27 @@ pub fn merge(context: Context) -> Result<TaskOutput> {
                 remote.clone_into(&mut entries);
                 entries.extend(squared.iter().copied().map(exact));
                 add_ties(&mut entries, remote.len(), &mut tied);
-            }
+            }));
             tied
         };
         tied.par_extend(lists.chunks().flat_map_iter(tied_in));
         tied.drain(..).for_each(|entry| places[entry.source as usize].push(entry.place.into()));
     }
     drop(pairs);
-    told.iter_mut().zip(places).for_each(|(from, places)| from.tied = places);
-
-    let requests = told.iter_mut().filter(|from| !from.tied.is_empty()).map(|from| {
-        from.tied.sort_unstable();
-        (from.sender, Ties(write_sorted(&from.tied)))
+    let requests = told.iter_mut().zip(places).zip(told_at).filter_map(|((from, mut places), told_at)| {
+        places.sort_unstable_by_key(|&place: &u64| told_at[place as usize]);
+        let asked = Vec::from_iter(places.iter().map(|&place| u64::from(told_at[place as usize])));
+        from.tied = places;
+        (!asked.is_empty()).then(|| (from.sender, Ties(write_sorted(&asked))))
     });
     TIES.write(context.files, requests)?;
     told.extend(found);
     GATHERED.write(context.files, (0..).zip(told))?;
     Ok(TaskOutput::default())
+}
+
+fn arrange_found(found: &mut RemoteNeighbours) {
+    arrange(&mut found.pairs, |a, b| found.squared.swap(a, b));
 }
 
 /// Adds to `tied` the rounded `entries` that equal one from another source. Only the first `remote` may be rounded.
@@ -111,11 +137,13 @@ pub fn resolve(context: Context) -> Result<TaskOutput> {
     Ok(TaskOutput::default())
 }
 
-/// All that was found for a segment's points outside its region, with distances that can be ranked.
+/// All that was found for a segment's points outside its region, with distances that can be ranked. The pairs are [`arrange`]d.
 pub fn load_found(segment: Segment) -> Result<Vec<RemoteNeighbours>> {
     let context = segment.context;
     if Precision::of(segment) == Precision::Exact {
-        return Ok(gather(segment)?.into_iter().flatten().collect());
+        let mut found = Vec::from_iter(gather(segment)?.into_iter().flatten());
+        found.par_iter_mut().for_each(arrange_found);
+        return Ok(found);
     }
     let mut found = GATHERED.read_numbered(context.files, 0)?;
     let mut replies = TIE_BREAKS.read(context.files, context.index)?.into_iter();

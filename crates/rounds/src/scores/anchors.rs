@@ -44,16 +44,14 @@ impl<'a> Anchors<'a> {
 
     /// As [`Self::note`], for the rows at these ascending `positions` of `points`, whose ids begin the dictionary.
     pub fn note_indexed(&self, group: &Group, dictionary: &[u64], points: &Points, positions: &[u32]) {
-        let row_of = |slot: u32| {
-            let consecutive =
-                slot.checked_sub(positions[0]).filter(|_| Some(&slot) <= positions.last())? as usize;
-            if positions.get(consecutive) == Some(&slot) {
-                Some(consecutive)
-            } else {
-                positions.binary_search(&slot).ok()
-            }
-        };
-        self.note(group, dictionary, row_of, |row| points.vector(positions[row] as usize).to_vec());
+        let vector_of = |row: usize| points.vector(positions[row] as usize).to_vec();
+        self.note(group, dictionary, |slot| row_at(positions, slot), vector_of);
+    }
+
+    /// The same, given the lowest id in each list.
+    pub fn note_encoded(&self, group: &Group, lowest_ids: &[u64], points: &Points, positions: &[u32]) {
+        let vector_of = |row: usize| points.vector(positions[row] as usize).to_vec();
+        self.walk(group, |row, id| lowest_ids[row] < id, |slot| row_at(positions, slot), vector_of);
     }
 
     /// Keeps each row of `group` from which a walk along the lists meets no lower id.
@@ -65,11 +63,25 @@ impl<'a> Anchors<'a> {
         row_of: impl Fn(u32) -> Option<usize>,
         vector_of: impl Fn(usize) -> Vec<f32>,
     ) {
+        let k = self.context.spec.list_length();
+        let lists_lower =
+            |row: usize, id| group.slots[row * k..][..k].iter().any(|&slot| dictionary[slot as usize] < id);
+        self.walk(group, lists_lower, row_of, vector_of);
+    }
+
+    fn walk(
+        &self,
+        group: &Group,
+        lists_lower: impl Fn(usize, u64) -> bool,
+        row_of: impl Fn(u32) -> Option<usize>,
+        vector_of: impl Fn(usize) -> Vec<f32>,
+    ) {
         let (k, ratio) = (self.context.spec.list_length(), in_metric(self.context, WALK_RATIO));
         if self.context.spec.scores.is_none() || k < K_MIN {
             return;
         }
-        let k_distance = |row: usize| group.distances[row * k + k - 1];
+        let k_distances = Vec::from_iter(group.distances.chunks_exact(k).map(|list| list[k - 1]));
+        let k_distance = |row: usize| k_distances[row];
         let (mut met_from, mut waiting) = (vec![u32::MAX; group.ids.len()], Vec::new());
         for (start, &id) in group.ids.iter().enumerate() {
             waiting.clear();
@@ -77,11 +89,10 @@ impl<'a> Anchors<'a> {
             let (mut next, mut lists) = (Some(start), 0);
             let is_lowest = loop {
                 let Some(row) = next.filter(|_| lists < WALK_LISTS_MAX) else { break true };
-                let slots = &group.slots[row * k..][..k];
-                if slots.iter().any(|&slot| dictionary[slot as usize] < id) {
+                if lists_lower(row, id) {
                     break false;
                 }
-                waiting.extend_from_slice(slots);
+                waiting.extend_from_slice(&group.slots[row * k..][..k]);
                 next = std::iter::from_fn(|| waiting.pop()).filter_map(&row_of).find(|&row| {
                     std::mem::replace(&mut met_from[row], start as u32) != start as u32
                         && k_distance(row) <= ratio * k_distance(start)
@@ -98,6 +109,17 @@ impl<'a> Anchors<'a> {
         let mut found = self.found.into_inner().unwrap();
         found.sort_unstable_by_key(|anchor| anchor.0);
         found
+    }
+}
+
+/// The place of a slot among some ascending `positions`, which are often consecutive.
+#[inline]
+fn row_at(positions: &[u32], slot: u32) -> Option<usize> {
+    let consecutive = slot.checked_sub(positions[0]).filter(|_| Some(&slot) <= positions.last())? as usize;
+    if positions.get(consecutive) == Some(&slot) {
+        Some(consecutive)
+    } else {
+        positions.binary_search(&slot).ok()
     }
 }
 

@@ -5,17 +5,18 @@ use std::ops::Range;
 use kestrel_codec::{read_numbers, write_numbers};
 use kestrel_task::messages::{
     CANDIDATES, FINGERPRINTS, K_DISTANCE_COUNTS, K_DISTANCES, KDistances, NUMBERING, Numbering, Numbers,
-    OWN_K_DISTANCES, OWNERS, OwnKDistances, Owners, SETTLED,
+    OWN_K_DISTANCES, OWNERS, OwnKDistances, SETTLED, Wanted,
 };
 use kestrel_task::{Result, Scoring, TaskOutput};
 use rayon::prelude::*;
 
+use super::census::Census;
 use super::fingerprints::{candidates, fingerprint_bits, hash, request, resolve};
-use super::number_table::{ABSENT, NumberTable};
 use super::ranks::histogram;
 use super::wants::owners;
-use super::{RowGroup, damaged, open_rows, out_of_range, read_state, row_groups, scoring, sort_by_key};
+use super::{out_of_range, read_state, scoring, sort_by_key};
 use crate::Context;
+use crate::ragged::Ragged;
 
 /// The low bits that are dropped from a neighbour's k-distance. Four bits of its fraction remain, so it is good to
 /// 3%, a mean of twenty is good to 0.5%, and it travels in less than a byte.
@@ -36,89 +37,42 @@ fn dropped_bits(context: Context) -> u32 {
 
 /// The `ScoreAsk` stage.
 pub fn ask(context: Context) -> Result<TaskOutput> {
-    let (k, files) = (context.spec.list_length(), open_rows(context)?);
-    let groups = row_groups(&files);
-    if groups.is_empty() {
+    let census = Census::of(context)?;
+    if census.ids.is_empty() {
         return Ok(TaskOutput::default());
     }
-    let read = |group: &RowGroup| {
-        let mut k_distances = match k {
-            0 => vec![0.0; group.rows.len()],
-            _ => group.file.last_distances(group.number, k).map_err(damaged)?,
-        };
-        if scoring(context) != Scoring::Combined && k_distances.contains(&f32::INFINITY) {
-            return Err(out_of_range("the distance from some point to its neighbours"));
-        }
-        // Under the combined score, such a distance counts as the largest float. A ratio of infinities has no rank.
-        k_distances.iter_mut().for_each(|distance| *distance = distance.min(f32::MAX));
-        let mut ids = group.file.ids(group.number).map_err(damaged)?;
-        context.spec.id_flip().apply(&mut ids);
-        Ok((ids, k_distances))
-    };
-    let (ids, k_distances): (Vec<_>, Vec<_>) = groups.par_iter().map(read).collect::<Result<_>>()?;
+    if scoring(context) != Scoring::Combined && census.k_distances.contains(&f32::INFINITY) {
+        return Err(out_of_range("the distance from some point to its neighbours"));
+    }
     let (mut noted, mut anchors) = (read_state(context, OWNERS)?, read_state(context, SETTLED)?.anchors);
     anchors.append(&mut noted.anchors);
     anchors.sort_by_key(|anchor| anchor.0);
-    let own = OwnKDistances { ids: ids.concat(), k_distances: k_distances.concat(), anchors };
 
-    let numbering = number_neighbours(context, &noted, &groups, &own.ids)?;
-    let (bits, wanted) = (fingerprint_bits(own.ids.len()), by_owner(&numbering));
-    let requests = wanted.iter().map(|wanted| (wanted.owner, request(&wanted.hashes, bits)));
-    FINGERPRINTS.write(context.files, requests)?;
-    NUMBERING.write(context.files, [(0, numbering)])?;
+    let wanted = by_owner(&census.foreign_ids, &owners(&noted, census.foreign_ids.len())?);
+    let bits = fingerprint_bits(census.ids.len());
+    FINGERPRINTS
+        .write(context.files, wanted.iter().map(|wanted| (wanted.owner, request(&wanted.hashes, bits))))?;
+    NUMBERING.write(context.files, [(0, Numbering { dictionaries: census.dictionaries, wanted })])?;
+    // Under the combined score, an infinite distance counts as the largest float. A ratio of infinities has no rank.
+    let k_distances = Vec::from_iter(census.k_distances.into_iter().map(|distance| distance.min(f32::MAX)));
     K_DISTANCE_COUNTS
-        .write(context.files, [(0, histogram(own.k_distances.iter().map(|value| value.to_bits())))])?;
-    OWN_K_DISTANCES.write(context.files, [(0, own)])?;
+        .write(context.files, [(0, histogram(k_distances.iter().map(|value| value.to_bits())))])?;
+    OWN_K_DISTANCES.write(context.files, [(0, OwnKDistances { ids: census.ids, k_distances, anchors })])?;
     Ok(TaskOutput::default())
 }
 
-fn number_neighbours(
-    context: Context,
-    noted: &Owners,
-    groups: &[RowGroup],
-    ids: &[u64],
-) -> Result<Numbering> {
-    let own = NumberTable::of(ids, 0);
-    let look_up = |group: &RowGroup| {
-        let mut dictionary = group.file.dictionary(group.number).map_err(damaged)?;
-        context.spec.id_flip().apply(&mut dictionary);
-        let numbers = own.numbers(&dictionary);
-        let mut found = numbers.iter();
-        dictionary.retain(|_| found.next() == Some(&ABSENT));
-        Ok((Numbers(numbers), dictionary))
+/// Sorts the foreign points, which have these `ids` and `owners`, by owner and then by hash.
+fn by_owner(ids: &[u64], owners: &[u32]) -> Vec<Wanted> {
+    let count = owners.iter().max().map_or(0, |&last| last as usize + 1);
+    let places = Ragged::grouped(count, owners.iter().copied().zip(0u32..), |place| place);
+    let wanted = |owner: usize| {
+        let mut points =
+            Vec::from_iter(places.row(owner).iter().map(|&place| (hash(ids[place as usize]), place)));
+        sort_by_key(&mut points, |point| point.0);
+        let (hashes, places) = points.into_iter().unzip();
+        Wanted { owner: owner as u32, hashes, places }
     };
-    let (mut dictionaries, unknown): (Vec<_>, Vec<_>) =
-        groups.par_iter().map(look_up).collect::<Result<_>>()?;
-    drop(own);
-
-    let mut foreign_ids = unknown.concat();
-    sort_by_key(&mut foreign_ids, |&id| id);
-    foreign_ids.dedup();
-    let foreign = NumberTable::of(&foreign_ids, ids.len() as u32);
-    dictionaries.par_iter_mut().zip(unknown).for_each(|(Numbers(numbers), ids)| {
-        let blanks = numbers.iter_mut().filter(|number| **number == ABSENT);
-        blanks.zip(foreign.numbers(&ids)).for_each(|(blank, number)| *blank = number);
-    });
-    Ok(Numbering { dictionaries, owners: owners(noted, foreign_ids.len())?, foreign_ids })
-}
-
-/// The foreign points that one region owns, by ascending hash.
-struct Wanted {
-    owner: u32,
-    hashes: Vec<u64>,
-    /// Their places among all the foreign points.
-    places: Vec<u32>,
-}
-
-fn by_owner(numbering: &Numbering) -> Vec<Wanted> {
-    let points = numbering.owners.iter().zip(&numbering.foreign_ids).zip(0u32..);
-    let mut points = Vec::from_iter(points.map(|((&owner, &id), place)| (owner, hash(id), place)));
-    sort_by_key(&mut points, |&(owner, hash, _)| u128::from(owner) << 64 | u128::from(hash));
-    let wanted = |points: &[(u32, u64, u32)]| {
-        let (hashes, places) = points.iter().map(|&(_, hash, place)| (hash, place)).unzip();
-        Wanted { owner: points[0].0, hashes, places }
-    };
-    points.chunk_by(|a, b| a.0 == b.0).map(wanted).collect()
+    (0..count).into_par_iter().filter(|&owner| !places.row(owner).is_empty()).map(wanted).collect()
 }
 
 /// The `ScoreAnswer` stage.
@@ -156,12 +110,12 @@ impl Neighbours {
     /// Joins the answers to the region's `own` k-distances.
     pub fn receive(context: Context, own: &[f32]) -> Result<Self> {
         let (numbering, dropped) = (read_state(context, NUMBERING)?, dropped_bits(context));
-        let (wanted, answers) = (by_owner(&numbering), K_DISTANCES.read(context.files, context.index)?);
+        let (wanted, answers) = (numbering.wanted, K_DISTANCES.read(context.files, context.index)?);
         if !wanted.iter().map(|wanted| wanted.owner).eq(answers.iter().map(|answer| answer.0)) {
             return Err(K_DISTANCES.malformed());
         }
         let (mut k_distances, mut owners) = (own.to_vec(), Vec::new());
-        let mut renumbered = vec![0; numbering.foreign_ids.len()];
+        let mut renumbered = vec![0; wanted.iter().map(|wanted| wanted.places.len()).sum()];
         for (wanted, (owner, answer)) in wanted.iter().zip(answers) {
             let count = answer.count as usize;
             let (places, values) =

@@ -1,7 +1,7 @@
 //! Outlier scores and groups of near-duplicates, from the stored lists. `docs/scores.md` defines them.
 //!
 //! ```text
-//! score-ask      names the foreign points in a region's lists to their owners      exchange.rs, fingerprints.rs
+//! score-ask      names the foreign points in a region's lists to their owners      census.rs, exchange.rs, fingerprints.rs
 //! score-scale    one task: finds the job's usual k-distance                        ranks.rs
 //! score-answer   tells the askers those points' k-distances                        exchange.rs
 //! score-measure  reads the lists, and tells owners what they say of their points   measure.rs, duplicates.rs
@@ -15,6 +15,7 @@
 //! two hosts already, so losing a node while scoring repeats no search.
 
 mod anchors;
+mod census;
 mod duplicates;
 mod exchange;
 mod fingerprints;

@@ -14,7 +14,7 @@ mod ties;
 
 use kestrel_search::Points;
 use kestrel_task::messages::{Answers, ExactDistances, Outgoing, RemotePoints};
-use kestrel_task::{DuplicatePart, Exchange, FileId, JobSpec, Kind, Scoring, Stage};
+use kestrel_task::{DuplicatePart, Exchange, FileId, JobSpec, Kind, Scoring, Stage, TaskId};
 
 use job::{Job, deal, spec};
 
@@ -72,6 +72,38 @@ fn a_redone_task_writes_the_same_bytes_on_any_number_of_threads() {
             redo_every_task(&run_by(exchange, &cloud_with_bot(3000, 1e-4), 6, parts));
         }
         redo_every_task(&run_in_segments(exchange, &cloud_with_bot(3000, 1e-4), 4, (3, 2)));
+    }
+}
+
+/// The regions have more than one band of positions, the first point has many copies, and the ids are flipped.
+#[test]
+fn scores_begin_alike_from_what_finish_left_and_from_the_stored_rows() {
+    let mut points = cloud_with_bot(30_000, 0.5);
+    (1..50).for_each(|row| points.coords.copy_within(..DIM, row * DIM));
+    for (regions, max_replication) in [(1, None), (3, None), (3, Some(2.0))] {
+        let (scores, parts, segments) = (Some(Scoring::Combined), Some(3), Some(1));
+        let spec = JobSpec {
+            scores,
+            parts,
+            segments,
+            max_replication,
+            has_negative_ids: true,
+            ..spec(5, Some(regions))
+        };
+        let mut job = Job::run_through(Stage::Finish, deal(&points, SHARDS), spec);
+        for index in 0..regions {
+            let (task, file) =
+                (TaskId { stage: Stage::ScoreAsk, index }, FileId { kind: Kind::FinishRows, index });
+            let rows = job.disk.remove(&file).unwrap();
+            let without_rows = job.attempt(task, &[]).1;
+            job.disk.insert(file, rows);
+            assert!(
+                !without_rows.is_empty() && without_rows == job.attempt(task, &[]).1,
+                "{task} of {regions}"
+            );
+        }
+        job.go_on_through(Stage::Scores);
+        redo_every_task(&job);
     }
 }
 

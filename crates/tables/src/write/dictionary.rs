@@ -5,6 +5,8 @@
 pub(super) struct Dictionary {
     /// For each 32 slots: which of them are members, and how many members come before them.
     words: Vec<[u32; 2]>,
+    /// The members, ascending.
+    pub slots: Vec<u32>,
     pub ids: Vec<u64>,
 }
 
@@ -20,7 +22,7 @@ impl Dictionary {
                 left &= left - 1;
             }
         }
-        Self { words, ids: members.iter().map(|&slot| ids_by_slot[slot as usize]).collect() }
+        Self { words, ids: members.iter().map(|&slot| ids_by_slot[slot as usize]).collect(), slots: members }
     }
 
     /// Replaces `indices` with those of `slots`, which must be members.

@@ -21,6 +21,8 @@ use crate::IdType;
 
 /// A page and its compressed form stay in the second cache.
 const PAGE_ENTRIES: usize = 32 << 10;
+/// The ids of so many neighbours are looked up before any is hashed, so that their cache misses overlap.
+const HASHED_ENTRIES: usize = 1 << 10;
 
 static SCHEMA: LazyLock<SchemaDescriptor> = LazyLock::new(|| result_schema(IdType::UINT64));
 
@@ -68,17 +70,31 @@ pub struct Written {
 impl Written {
     /// The count and the digest of these rows.
     pub fn of(rows: Rows) -> Self {
+        Self::showing_lowest(rows, |_| ())
+    }
+
+    /// The same, and gives `lowest` the lowest id in each list, before it is flipped.
+    fn showing_lowest(rows: Rows, mut lowest: impl FnMut(u64)) -> Self {
         let (mut written, k) = (Self::default(), rows.k);
-        let mut bytes = vec![0; 12 * k];
-        for (row, &id) in rows.ids.iter().enumerate() {
-            let (neighbours, distances) = bytes.split_at_mut(8 * k);
-            for (neighbour, &slot) in neighbours.as_chunks_mut().0.iter_mut().zip(&rows.slots[row * k..][..k])
-            {
-                *neighbour = rows.flip.of(rows.dictionary[slot as usize]).to_le_bytes();
+        let batch_rows = (HASHED_ENTRIES / k.max(1)).clamp(1, rows.ids.len().max(1));
+        let mut batch = vec![0; 12 * k * batch_rows];
+        for (first, ids) in (0..).step_by(batch_rows).zip(rows.ids.chunks(batch_rows)) {
+            for at in 0..ids.len() {
+                let (neighbours, distances) = batch[12 * k * at..][..12 * k].split_at_mut(8 * k);
+                let (start, mut least) = ((first + at) * k, u64::MAX);
+                for (neighbour, &slot) in
+                    neighbours.as_chunks_mut().0.iter_mut().zip(&rows.slots[start..][..k])
+                {
+                    let id = rows.dictionary[slot as usize];
+                    (*neighbour, least) = (rows.flip.of(id).to_le_bytes(), least.min(id));
+                }
+                distances.copy_from_slice(cast_slice(&rows.distances[start..][..k]));
+                lowest(least);
             }
-            distances.copy_from_slice(cast_slice(&rows.distances[row * k..][..k]));
-            let hash = xxh3_128_with_seed(&bytes, rows.flip.of(id));
-            written = written + Self { rows: 1, digest: [(hash >> 64) as u64, hash as u64] };
+            for (at, &id) in ids.iter().enumerate() {
+                let hash = xxh3_128_with_seed(&batch[12 * k * at..][..12 * k], rows.flip.of(id));
+                written = written + Self { rows: 1, digest: [(hash >> 64) as u64, hash as u64] };
+            }
         }
         written
     }
@@ -97,14 +113,25 @@ impl std::ops::Add for Written {
 pub struct EncodedGroup {
     chunks: [Chunk; 3],
     written: Written,
+    /// What encoding has learnt of its lists.
+    pub listed: Listed,
+}
+
+/// The neighbours in one row group's lists.
+#[derive(Default)]
+pub struct Listed {
+    /// Their distinct slots, ascending, which is the order of the group's stored dictionary.
+    pub slots: Vec<u32>,
+    /// The lowest id in each list, before it is flipped.
+    pub lowest_ids: Vec<u64>,
 }
 
 /// Encodes rows as one row group, so that many threads can encode for one file. The same rows always give the same bytes.
 pub fn encode_group(rows: Rows) -> EncodedGroup {
     assert_eq!([rows.slots.len(), rows.distances.len()], [rows.ids.len() * rows.k; 2]);
     let compressor = &mut Compressor::new();
-    let (neighbours, written) = neighbours(rows, compressor);
-    EncodedGroup { chunks: [ids(rows, compressor), neighbours, distances(rows, compressor)], written }
+    let (neighbours, written, listed) = neighbours(rows, compressor);
+    EncodedGroup { chunks: [ids(rows, compressor), neighbours, distances(rows, compressor)], written, listed }
 }
 
 fn ids(rows: Rows, compressor: &mut Compressor) -> Chunk {
@@ -115,17 +142,19 @@ fn ids(rows: Rows, compressor: &mut Compressor) -> Chunk {
 }
 
 /// It also makes the digest, from the group's own dictionary. Unlike the region's, that stays in the cache.
-fn neighbours(rows: Rows, compressor: &mut Compressor) -> (Chunk, Written) {
+fn neighbours(rows: Rows, compressor: &mut Compressor) -> (Chunk, Written, Listed) {
     let mut chunk = ChunkBuilder::new(SCHEMA.column(1), Some(compressor));
     let mut dictionary = Dictionary::new(rows.slots, rows.dictionary);
     let (mut indices, mut packed, mut written) = (Vec::new(), Vec::new(), Written::default());
+    let mut lowest_ids = Vec::with_capacity(rows.ids.len());
     for page in rows.pages() {
         let (levels, entries) = (list_levels(page.ids.len(), rows.k), entries(page.ids.len(), rows.k));
         widely(
             #[inline(always)]
             || dictionary.look_up(page.slots, &mut indices),
         );
-        written = written + Written::of(Rows { slots: &indices, dictionary: &dictionary.ids, ..page });
+        let compact = Rows { slots: &indices, dictionary: &dictionary.ids, ..page };
+        written = written + Written::showing_lowest(compact, |id| lowest_ids.push(id));
         if rows.k == 0 {
             chunk.push_page(entries, Encoding::PLAIN, &[&levels]);
             continue;
@@ -141,7 +170,7 @@ fn neighbours(rows: Rows, compressor: &mut Compressor) -> (Chunk, Written) {
         rows.flip.apply(&mut dictionary.ids);
         chunk.set_dictionary(&dictionary.ids);
     }
-    (chunk.finish(rows.ids.len()), written)
+    (chunk.finish(rows.ids.len()), written, Listed { slots: dictionary.slots, lowest_ids })
 }
 
 fn distances(rows: Rows, compressor: &mut Compressor) -> Chunk {

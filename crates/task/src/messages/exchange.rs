@@ -385,7 +385,7 @@ pub struct RemoteNeighbours {
     /// For each match, the squared distance; or if it was told rounded, a value that rounds the same.
     #[serde(with = "raw")]
     pub squared: Vec<f64>,
-    /// The rounded matches that tie with a distance from elsewhere, ascending.
+    /// The rounded matches that tie with a distance from elsewhere, in the order in which they were told.
     pub tied: Vec<u64>,
 }
 

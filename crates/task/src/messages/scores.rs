@@ -78,12 +78,21 @@ pub const NUMBERING: Channel<Numbering> = Channel::new(Kind::Numbering);
 pub struct Numbering {
     /// For each row group, the number of each entry in its dictionary of neighbours.
     pub dictionaries: Vec<Numbers>,
-    /// The ids of the foreign points.
+    /// The foreign points of each region that has any, ascending.
+    pub wanted: Vec<Wanted>,
+}
+
+/// The foreign points that one region owns, by ascending hash.
+#[derive(Serialize, Deserialize)]
+pub struct Wanted {
+    /// That region.
+    pub owner: u32,
+    /// The hashes of their ids.
     #[serde(with = "raw")]
-    pub foreign_ids: Vec<u64>,
-    /// Their home regions.
+    pub hashes: Vec<u64>,
+    /// Their places among all the foreign points.
     #[serde(with = "raw")]
-    pub owners: Vec<u32>,
+    pub places: Vec<u32>,
 }
 
 /// The numbers of some points.
