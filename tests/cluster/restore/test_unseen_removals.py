@@ -72,5 +72,5 @@ def test_a_note_that_the_disk_refused_is_written_later(start_rig, tmp_path):
     removals.note("deleted", "adopted")
     removals.forget(["adopted"])
     obstacle.unlink()
-    Removals(rig.etcd, node).note_drops(set())  # The node has joined again meanwhile.
+    Removals(rig.etcd, node).note_drops(set(), 0)  # The node has joined again meanwhile.
     assert [path.name for path in find_files(tmp_path, "removed/*")] == ["deleted"]

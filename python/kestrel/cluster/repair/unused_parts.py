@@ -7,6 +7,7 @@ from kestrel.cluster.etcd import Delete, Etcd, Get, Modified, parts
 #: They stay for this long, for a writer that is about to point to them, or a reader that has just met their pointer.
 #: One that takes longer is told to try again.
 GRACE_SECONDS = 120.0
+_PASSES_PER_GRACE = 12
 
 
 class UnusedParts:
@@ -16,9 +17,13 @@ class UnusedParts:
         self._etcd, self._grace_seconds = etcd, grace_seconds
         #: When each write was first found unused.
         self._since: dict[str, float] = {}
+        self._due = 0.0
 
     def collect(self) -> None:
-        """Makes one pass."""
+        """Makes one pass, if one is due."""
+        if time.monotonic() < self._due:
+            return
+        self._due = time.monotonic() + self._grace_seconds / _PASSES_PER_GRACE
         (found,) = self._etcd.txn(then=[Get(parts.PREFIX, prefix=True, keys_only=True)], fast=True).reads
         earlier, self._since = self._since, {}
         for write, key in {parts.owner(entry.key) for entry in found}:

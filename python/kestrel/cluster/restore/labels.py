@@ -174,7 +174,7 @@ class Labels:
         #: The folders whose labels were found good, in that order.
         self._checked: list[str] = []
 
-    def save(self, manifests: dict[str, Entry], checks_one: bool) -> None:
+    def save(self, manifests: dict[str, Entry], last_removal: int, checks_one: bool) -> None:
         """Labels and marks the sealed folders that need it, and forgets the folders that have gone.
 
         It reads each label through when it first meets it, and with `checks_one`, the one that has waited longest.
@@ -201,7 +201,7 @@ class Labels:
                 needs_label = folder in self._entrusted or self._holds_a_first_file(folder, manifest)
             if needs_label and (records := self._records(folder)):
                 self._write(self._label_path(folder), _encode({"manifest": manifest, "records": records}))
-        self.removals.note_drops(here)
+        self.removals.note_drops(here, last_removal)
 
     def sift(self, folder: str, unlisted: set[str]) -> list[str]:
         """The scratch among the files that a manifest lacks. Removes the writer's label and mark, in their time."""

@@ -59,8 +59,11 @@ class Removals:
                 sync(self._dir)
                 self._unsaved.clear()
 
-    def follow(self, manifests: Collection[str]) -> None:
-        """Has this node note every removal, wherever the files lie. Give it the keys of all manifests, as they change."""
+    def follow(self, manifests: Collection[str], last_removal: int) -> None:
+        """Has this node note every removal, wherever the files lie.
+
+        Give it the keys of all manifests and the revision of `keys.LAST_REMOVAL`, as they change.
+        """
         sealed = {key.removeprefix(keys.MANIFESTS) for key in manifests}
         self.note(*self._having(keys.discarded, self._sealed - sealed))
         # An adoption deletes the key that reported the removal. A restore that revives a folder has that key.
@@ -69,19 +72,16 @@ class Removals:
         if sealed and not self._sealed:
             self._seen = None
         self._sealed = sealed
-        self._note_discarded_orphans()
+        self._note_discarded_orphans(last_removal)
 
-    def _note_discarded_orphans(self) -> None:
+    def _note_discarded_orphans(self, last_removal: int) -> None:
         """A discarded orphan needs a look of its own, since it has no manifest that could vanish."""
-        if (latest := self._latest_removal()) != self._strays_seen:
+        if last_removal != self._strays_seen:
             (found,) = self._etcd.txn(then=[Get(keys.STRAYS, prefix=True, keys_only=True)], fast=True).reads
             strays = {entry.key.removeprefix(keys.STRAYS) for entry in found}
             self.note(*(new := self._having(keys.discarded, strays - self._sealed - self._discarded_strays)))
             self._discarded_strays |= new
-            self._strays_seen = latest
-
-    def _latest_removal(self) -> int:
-        return entry.modified if (entry := self._etcd.get(keys.LAST_REMOVAL, fast=True)) else 0
+            self._strays_seen = last_removal
 
     def _having(self, key: Callable[[str], str], folders: Iterable[str]) -> set[str]:
         gets, found = [Get(key(folder), keys_only=True) for folder in folders], set[str]()
@@ -98,10 +98,10 @@ class Removals:
             self._unlink(folder)
             self._seen = None  # It may have been adopted as dropped.
 
-    def note_drops(self, here: set[str]) -> None:
+    def note_drops(self, here: set[str], last_removal: int) -> None:
         """Notes the dropped batches among these folders and those that it follows, and forgets the oldest notes."""
         self.note()
-        if (latest := self._latest_removal()) == self._seen:
+        if last_removal == self._seen:
             return
         here = here | self._sealed
         (dropped,) = self._etcd.txn(then=[Get(keys.DROPPED, prefix=True, keys_only=True)], fast=True).reads
@@ -111,7 +111,7 @@ class Removals:
             for path in sorted(self._notes(), key=lambda path: path.stat().st_mtime)[:-_REMEMBERED_MAX]:
                 if path.name not in here:  # Or the next call would write it again.
                     self._unlink(path.name)
-        self._seen = latest
+        self._seen = last_removal
 
     def report(self) -> None:
         """Tells a restored catalog, before the node joins it, of the removals that it has forgotten."""
