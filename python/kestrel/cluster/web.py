@@ -35,6 +35,8 @@ FETCH_SECONDS = 2
 HEALTH_PATH = "/health"
 #: From a request's body to the reply's. Either token may call any route but a `privileged` one.
 Route = Callable[[bytes], str]
+#: By server, the open connections of a caller who asks again and again. A handshake costs ten times a short answer.
+Kept = dict[tuple[str, int], http.client.HTTPSConnection]
 
 
 class _Strangers:
@@ -77,10 +79,19 @@ class _Handler(BaseHTTPRequestHandler):
         self.send_response(status)
         self.send_header("Content-Type", "text/plain; version=0.0.4; charset=utf-8")
         self.send_header("Content-Length", str(len(body)))
+        if status == 200 and self._may_keep_connection():
+            self.send_header("Connection", "keep-alive")
         self.end_headers()
         self.wfile.write(body)
 
     do_POST = do_GET
+
+    def _may_keep_connection(self) -> bool:
+        """Only the full token may, since nothing bounds the threads that wait for a next request."""
+        offered = self.headers.get("Authorization", "").encode()
+        return self.headers.get("Connection") == "keep-alive" and hmac.compare_digest(
+            offered, self.server.full_header
+        )
 
     def _answer(self) -> tuple[int, str]:
         length = self.headers.get("Content-Length", "0")
@@ -150,10 +161,11 @@ class _Server(socketserver.TCPServer):
         self.tls, self.routes, self.strangers = tls, routes, _Strangers(STRANGERS_MAX + len(config.hosts))
         self.patience = TIMEOUT_SECONDS * config.period_scale
         self.readers_turns = threading.Semaphore(REQUESTS_MAX)
+        self.full_header = f"Bearer {config.secrets.token}".encode()
         #: By the header that shows a token.
         self.turns = {
             f"Bearer {config.secrets.read_token}".encode(): self.readers_turns,
-            f"Bearer {config.secrets.token}".encode(): threading.Semaphore(REQUESTS_MAX),
+            self.full_header: threading.Semaphore(REQUESTS_MAX),
         }
         self.shared, self.privileged = shared, privileged
         self.shared_turns = {header: threading.Semaphore(REQUESTS_MAX) for header in self.turns}
@@ -209,39 +221,66 @@ def _trusting(authority: str) -> ssl.SSLContext:
     return ssl.create_default_context(cadata=authority)
 
 
+def _connect(
+    config: Config, server: tuple[str, int], name: str, timeout: float
+) -> http.client.HTTPSConnection:
+    tls = _trusting(config.secrets.authority)
+    connection = http.client.HTTPSConnection(*server, context=tls)
+    with socket.create_connection(server, timeout) as plain:
+        plain.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, True)
+        connection.sock = tls.wrap_socket(plain, server_hostname=name)
+    return connection
+
+
 def fetch(
     config: Config,
     address: tuple[str, int],
     path: str,
     body: str = "",
     timeout: float = FETCH_SECONDS,
+    kept: Kept | None = None,
 ) -> str:
-    """Posts `body` to a host's or a node's server with this credential's token, and returns the answer."""
-    tls = _trusting(config.secrets.authority)
+    """Posts `body` to a host's or a node's server with this credential's token, and returns the answer.
+
+    With `kept`, which threads may share, the request may be sent twice.
+    """
     place = f"{address[0]}:{address[1]}"
     if not (ip := last_address(address[0])):
         raise UnavailableError(f"{place}: the name does not resolve")
-    connection = http.client.HTTPSConnection(ip, address[1], context=tls)
-    try:
-        with socket.create_connection((ip, address[1]), timeout) as plain:
-            plain.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, True)
-            connection.sock = tls.wrap_socket(plain, server_hostname=address[0])
-            connection.request(
-                "POST", path, body.encode(), {"Authorization": f"Bearer {config.secrets.token}"}
-            )
+    headers = {"Authorization": f"Bearer {config.secrets.token}"}
+    headers["Connection"] = "close" if kept is None else "keep-alive"
+
+    def post(connection: http.client.HTTPSConnection) -> tuple[int, str]:
+        with contextlib.ExitStack() as closing:
+            closing.callback(connection.close)
+            connection.sock.settimeout(timeout)
+            connection.request("POST", path, body.encode(), headers)
             reply = connection.getresponse()
             text = reply.read().decode()
+            if (
+                kept is not None
+                and not reply.will_close
+                and kept.setdefault(server, connection) is connection
+            ):
+                closing.pop_all()
+            return reply.status, text
+
+    server, status = (ip, address[1]), 0
+    try:
+        if kept and (old := kept.pop(server, None)):
+            with contextlib.suppress(ConnectionError, ssl.SSLError):  # The server has closed it since.
+                status, text = post(old)
+        if not status:
+            status, text = post(_connect(config, server, address[0], timeout))
     except ssl.SSLCertVerificationError:
         raise AccessDeniedError(
             f"{place} has a certificate of another authority, or for another address"
         ) from None
     except (OSError, http.client.HTTPException) as error:
         raise UnavailableError(f"{place}: {error}") from None
-    finally:
-        connection.close()
-    if reply.status != 200:
+    if status != 200:
         kinds = {401: AccessDeniedError, 403: AccessDeniedError}
-        raise kinds.get(reply.status, UnavailableError)(f"{place}: {text}")
+        raise kinds.get(status, UnavailableError)(f"{place}: {text}")
     return text
 
 
@@ -251,9 +290,10 @@ def ask(
     path: str,
     body: str = "",
     timeout: float = FETCH_SECONDS,
+    kept: Kept | None = None,
 ) -> str:
     """`fetch` from the supervisor of one host. If that cannot be named, reached or trusted, it is just unavailable."""
     try:
-        return fetch(config, (host.whereabouts, host.port), path, body, timeout)
+        return fetch(config, (host.whereabouts, host.port), path, body, timeout, kept)
     except AccessDeniedError as error:
         raise UnavailableError(str(error)) from None

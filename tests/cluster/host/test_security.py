@@ -8,6 +8,7 @@ import dataclasses
 import http.client
 import itertools
 import json
+import os
 import shutil
 import signal
 import socket
@@ -31,6 +32,13 @@ from kestrel.cluster.processes import ProcessRegistry
 from kestrel.cluster.secrets import Secrets
 from kestrel.core.system import allow_many_connections
 from kestrel.errors import AccessDeniedError, ConflictError, UnavailableError
+
+#: Its servers never tire of a silent connection, which would make room in the end.
+ENDLESS_PATIENCE = """import sys
+if sys.orig_argv[1:4] in (["-m", "kestrel", "host"], ["-m", "kestrel", "node"]):
+    from kestrel.cluster import web
+    web.TIMEOUT_SECONDS = 3600
+"""
 
 
 @pytest.fixture(scope="module")
@@ -323,24 +331,55 @@ def test_no_secret_is_in_an_argument_an_environment_or_a_log(cluster):
     assert all(path.stat().st_mode & 0o077 == 0 for path in [secrets.folder, *secrets.folder.iterdir()])
 
 
-@pytest.mark.parametrize("manner", ["silent", "dribbling"])
-def test_idle_strangers_do_not_lock_readers_out(cluster, manner):
+def test_idle_strangers_do_not_lock_readers_out(start_machines, tmp_path, monkeypatch):
+    (tmp_path / "sitecustomize.py").write_text(ENDLESS_PATIENCE)
+    monkeypatch.setenv("PYTHONPATH", str(tmp_path), prepend=os.pathsep)
     allow_many_connections()
-    config, reader = cluster.config, Config.load(cluster.dir / "read-only")
-    host, node = config.hosts["host0"], config.nodes["host0-0"]
+    config = (cluster := start_machines(1)).config
+    host, node, reader = (
+        config.hosts["host0"],
+        config.nodes["host0-0"],
+        Config.load(cluster.dir / "read-only"),
+    )
     context, dribblers = tls_context(config.secrets.authority), []
-    with contextlib.ExitStack() as idle:
-        for port in [host.port, node.metrics_port, node.port] * 400:
-            # Shorter than the server's own timeout, which would make room in the end.
-            stranger = idle.enter_context(socket.create_connection((host.address, port), timeout=4))
-            if manner == "dribbling":
-                dribblers.append(idle.enter_context(context.wrap_socket(stranger)))
-                for each in dribblers if len(dribblers) % 30 == 0 else ():
-                    with contextlib.suppress(OSError):
-                        each.send(b"G")
-        assert web.fetch(reader, (host.address, host.port), gateway.PATH, "[[], [], []]", timeout=4)
-        assert web.fetch(reader, (host.address, node.metrics_port), "/metrics", timeout=4)
-        reader.store_client().list((node.name, node.endpoint))
+    for manner in ("silent", "dribbling"):
+        with contextlib.ExitStack() as idle:
+            for port in [host.port, node.metrics_port, node.port] * 400:
+                stranger = idle.enter_context(socket.create_connection((host.address, port), timeout=20))
+                if manner == "dribbling":
+                    dribblers.append(idle.enter_context(context.wrap_socket(stranger)))
+                    for each in dribblers if len(dribblers) % 30 == 0 else ():
+                        with contextlib.suppress(OSError):
+                            each.send(b"G")
+            assert web.fetch(reader, (host.address, host.port), gateway.PATH, "[[], [], []]", timeout=120)
+            assert web.fetch(reader, (host.address, node.metrics_port), "/metrics", timeout=120)
+            # Shorter than the 30 s for which the store waits for a handshake.
+            reader.store_client().impatient(silence=20).list((node.name, node.endpoint))
+
+
+def test_a_kept_connection_is_used_again_but_not_by_a_reader_nor_once_it_is_closed(
+    cluster, tmp_path, monkeypatch
+):
+    config, reader = cluster.config, Config.load(cluster.dir / "read-only")
+    address, threads, kept = ("127.0.0.1", reserve_ports(1, tmp_path)), [], {}
+
+    def page(_: bytes) -> str:
+        threads.append(threading.current_thread())
+        return "x"
+
+    def ask(asker: Config) -> threading.Thread:
+        assert web.fetch(asker, address, "/", timeout=60, kept=kept) == "x"
+        return threads[-1]
+
+    monkeypatch.setattr(web, "TIMEOUT_SECONDS", 3600)
+    web.serve(ProcessRegistry(config, "host0"), "pages", address, {"/": page})
+    assert ask(reader) is not ask(reader) and not kept
+    first = ask(config)
+    assert ask(config) is first
+    socket.socket.shutdown(kept[address].sock, socket.SHUT_WR)
+    first.join()
+    assert ask(config) is not first
+    kept[address].close()
 
 
 def start_hosts(cluster):

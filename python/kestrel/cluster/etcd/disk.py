@@ -116,17 +116,19 @@ def _clusters_in(database: Path, _version: int) -> frozenset[str]:
     return frozenset()
 
 
-def ask_host(config: Config, name: str, body: str = "") -> Report | None:
+def ask_host(config: Config, name: str, body: str = "", kept: web.Kept | None = None) -> Report | None:
     """That host's report, if it answers."""
     host = config.hosts[name]
     with contextlib.suppress(KestrelError):
-        values = json.loads(web.ask(config, host, PATH, body))
+        values = json.loads(web.ask(config, host, PATH, body, kept=kept))
         return Report(*values[: len(Report._fields)])  # A later release may have added some.
 
 
-def ask_hosts(config: Config, hosts: Iterable[str] = (), exact: bool = False) -> dict[str, Report]:
+def ask_hosts(
+    config: Config, hosts: Iterable[str] = (), exact: bool = False, kept: web.Kept | None = None
+) -> dict[str, Report]:
     """The reports of those of `hosts` that answer. By default it asks all control hosts."""
     names = list(hosts) or [host.name for host in config.control_hosts]
     with ThreadPoolExecutor(len(names)) as pool:
-        reports = pool.map(lambda name: ask_host(config, name, "exact" * exact), names)
+        reports = pool.map(lambda name: ask_host(config, name, "exact" * exact, kept), names)
         return {name: report for name, report in zip(names, reports, strict=True) if report}

@@ -4,6 +4,7 @@ A member without a quorum answers no request, and a note kept beside it always t
 """
 
 import contextlib
+import itertools
 from collections.abc import Iterator
 from pathlib import Path
 
@@ -12,8 +13,6 @@ from google.protobuf.message import DecodeError
 from google.protobuf.unknown_fields import UnknownFieldSet
 
 _METADATA, _ENTRY, _SNAPSHOT = 1, 2, 5
-#: A file's metadata is its second record, and both are short.
-_HEAD_BYTES = 256
 
 
 def last_position(wal: Path) -> tuple[int, int]:
@@ -48,8 +47,8 @@ def last_fill(wal: Path, after: int) -> int | None:
 def member_id(wal: Path) -> int | None:
     """The id of the member that wrote this log, if that can be read."""
     with contextlib.suppress(OSError, ValueError, LookupError, TypeError, DecodeError):
-        with max(wal.glob("*.wal")).open("rb") as file:
-            fields = _fields(_records(file.read(_HEAD_BYTES))[1])
+        _, second = itertools.islice(_records(max(wal.glob("*.wal"))), 2)
+        fields = _fields(second)
         if fields[1] == _METADATA:
             return _fields(fields[3])[1]
     return None
@@ -58,7 +57,7 @@ def member_id(wal: Path) -> int | None:
 def _backwards(wal: Path) -> Iterator[tuple[int, int, int]]:
     """The kind, the term and the index of each entry and snapshot, the last written first."""
     for path in sorted(wal.glob("*.wal"), reverse=True):
-        for record in reversed(_records(path.read_bytes())):
+        for record in reversed(list(_records(path))):
             try:
                 fields = _fields(record)
                 if fields[1] == _ENTRY:
@@ -71,13 +70,16 @@ def _backwards(wal: Path) -> Iterator[tuple[int, int, int]]:
                 continue  # Torn by a power cut, and so never acknowledged.
 
 
-def _records(data: bytes) -> list[bytes]:
-    """Each follows seven bytes of length and one of padding. The unwritten rest of the file is zeros."""
-    records, at = [], 0
-    while (length := int.from_bytes(data[at : at + 7], "little")) and at + 8 + length <= len(data):
-        records.append(data[at + 8 : at + 8 + length])
-        at += 8 + length + (data[at + 7] & 7)
-    return records
+def _records(path: Path) -> Iterator[bytes]:
+    """Each follows seven bytes of length and one of padding. The rest of the file's 64 MB is zeros, and is not read."""
+    with path.open("rb") as file:
+        left = path.stat().st_size
+        while (
+            len(head := file.read(8)) == 8 and 0 < (length := int.from_bytes(head[:7], "little")) <= left - 8
+        ):
+            padded = length + (head[7] & 7)
+            left -= 8 + padded
+            yield file.read(padded)[:length]
 
 
 def _fields(message: bytes) -> dict[int, int | bytes]:

@@ -12,6 +12,7 @@ import logging
 import threading
 import time
 from collections.abc import Iterable
+from functools import partial
 
 from kestrel import _native
 from kestrel.cluster import membership, topology
@@ -44,6 +45,8 @@ log = logging.getLogger(__name__)
 #: A new member asks its peers for their versions with no time limit, and so can hang.
 _JOIN_SECONDS_MAX = 60
 _SILENT_LEARNER_SECONDS = 10
+#: Between two reads of the members, while all that should vote do. A new learner waits for this host to note it.
+_MEMBERS_SECONDS = 2.0
 #: After this many failed starts in a row, the others no longer count on this member for a cold start.
 _FAILURES_MAX = 2
 #: The longest pause between two starts on the same data, and between two on an empty disk, which may set 128 MB aside.
@@ -88,6 +91,8 @@ class EtcdSupervisor:
         self._stall = Stall()
         #: The id of the learner that this host waits behind, and when its host last answered.
         self._learner = 0, 0.0
+        self._members_due = 0.0
+        self._ask_hosts = partial(ask_hosts, self._config, kept={})
 
     def _report(self, exact: bool = False) -> Report:
         """Stops the host if a node's disk has brought an empty marker since it started, which may be another cluster's."""
@@ -143,7 +148,7 @@ class EtcdSupervisor:
         self._watches_waited = self._watches_waited + 1 if self._waiting else 0
         if self._watches_waited % 30 == 4:  # Once it is more than an election, and then each minute.
             log.warning("etcd has no quorum: %s", self._waiting)
-        asked_at, reports = time.monotonic(), ask_hosts(self._config)
+        asked_at, reports = time.monotonic(), self._ask_hosts()
         for host in reports:  # An answer may have come before the word, while a silent host was waited for.
             if self._written_off.get(host, asked_at) < asked_at:
                 del self._written_off[host]
@@ -182,7 +187,7 @@ class EtcdSupervisor:
             desired = self._others.get(DESIRED_MEMBERS).value
         except UnavailableError:
             desired = None
-        reports = ask_hosts(self._config, exact=not desired) or {self._me: self._report()}
+        reports = self._ask_hosts(exact=not desired) or {self._me: self._report()}
         own, latest = self._compare(reports)
         latest = max(latest, desired["generation"] if desired else 0)
         if self._disk.incoming.exists():
@@ -255,7 +260,7 @@ class EtcdSupervisor:
 
     def _remove_if_silent(self, host: str, learner: int) -> None:
         """etcd takes one learner at a time, so a dead one would keep this host out for good. It holds nothing of its own."""
-        if self._learner[0] != learner or host not in self._hosts or ask_hosts(self._config, [host]):
+        if self._learner[0] != learner or host not in self._hosts or self._ask_hosts([host]):
             self._learner = learner, time.monotonic()
         elif time.monotonic() > self._learner[1] + _SILENT_LEARNER_SECONDS * self._config.period_scale:
             now = members(self._config, self._others).get(host)
@@ -339,6 +344,8 @@ class EtcdSupervisor:
 
     def _observe(self, report: Report) -> None:
         """Keeps the note of the members up to date, and promotes a learner."""
+        if self._has_served and time.monotonic() < self._members_due:
+            return self._note_progress()
         etcd = self._own if report.is_voter else self._others
         # The first read goes through the log, so it is answered only once the member has caught up.
         desired, current = etcd.get(DESIRED_MEMBERS, fast=self._has_served).value, members(self._config, etcd)
@@ -347,7 +354,7 @@ class EtcdSupervisor:
         self._publish_address(etcd, mine)
         if mine.is_learner and not report.is_voter:
             # Each voter must first have noted this host, so that no later start leaves it out.
-            noted = [h for h, r in ask_hosts(self._config, current).items() if self._me in r.members]
+            noted = [h for h, r in self._ask_hosts(current).items() if self._me in r.members]
             if len(noted) < len(current):
                 return
             if not self._witnessed == report.generation == self._settled:
@@ -356,8 +363,8 @@ class EtcdSupervisor:
                 return
             etcd.call(etcd.client.promote, mine.id)  # etcd refuses until the learner has caught up.
         had_served = self._has_served
-        if report.is_voter and (status := etcd.client.status(1.0)):
-            self._reached, self._has_served, self._failure = status[2], True, ""
+        if report.is_voter:
+            self._note_progress()
         hosts = sorted({*current, *desired["hosts"]})
         if (hosts, True) != (report.members, report.is_voter):
             self._disk.save(Report(report.generation, hosts, is_voter=True))
@@ -365,3 +372,9 @@ class EtcdSupervisor:
             self._has_served and not had_served
         ):  # Sooner than `watch` would, since `restore.gate` waits for it.
             etcd.put(REACHED + self._me, self._reached)
+        if hosts == desired["hosts"] == sorted(host for host, each in current.items() if not each.is_learner):
+            self._members_due = time.monotonic() + _MEMBERS_SECONDS
+
+    def _note_progress(self) -> None:
+        if status := self._own.client.status(1.0):
+            self._reached, self._has_served, self._failure = status[2], True, ""

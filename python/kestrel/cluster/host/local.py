@@ -30,6 +30,8 @@ _NO_QUORUM = "etcd has no quorum"
 _PORT_SECONDS = 10
 #: `up` waits for as long as the start gets on, or is seen to be slow. It allows this long for each step, and in all.
 _STEP_SECONDS, _START_SECONDS_MAX = 120, 900
+#: Its looks grow rarer by this share of the time so far, since on a crowded machine they hold up the start.
+_PAUSE_SHARE, _PAUSE_SECONDS_MAX = 0.04, 2.0
 
 
 def _registries(config: Config) -> dict[str, ProcessRegistry]:
@@ -131,7 +133,7 @@ def _wait_until_ready(config: Config, registries: dict[str, ProcessRegistry], no
             raise UnavailableError(
                 f"the cluster did not start, as {problem}: see {config.path.parent}/*/logs"
             )
-        time.sleep(0.05 + len(nodes) / 1000)
+        time.sleep(0.05 + len(nodes) / 1000 + min(_PAUSE_SHARE * (now - began), _PAUSE_SECONDS_MAX))
 
 
 def _slow_syncs(config: Config) -> tuple[bytes, ...]:
