@@ -109,6 +109,7 @@ class Driver:
             _native.failpoint("job.judge_speed")
         except OSError:
             setup = setup | {"ignores_speed": True}
+        detector.crowding.is_everywhere = setup.get("ignores_speed", False)
         self.schedule = _native.Schedule(
             json.dumps(setup | {"poll_seconds": self._poll_seconds}), seconds_before
         )

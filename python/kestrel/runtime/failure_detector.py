@@ -18,6 +18,7 @@ from ray.actor import ActorHandle
 
 from kestrel import _native
 from kestrel.runtime.calls import Calls, knock
+from kestrel.runtime.crowding import Crowding
 from kestrel.runtime.member import Member
 
 log = logging.getLogger(__name__)
@@ -106,7 +107,7 @@ class FailureDetector:
     ) -> None:
         """`watch_members` is given what to call at each change. The detector closes what it returns."""
         self.store, self._find_workers = store, find_workers
-        self.calls = Calls()
+        self.calls, self.crowding = Calls(), Crowding(store)
         self._lock = threading.Lock()
         self._members_changed, self._ping_now = threading.Event(), threading.Event()
         self._closed = False
@@ -235,9 +236,11 @@ class FailureDetector:
             # If this process was paused, or is starved, the silence says nothing about the others.
             if time.monotonic() - started > 1.5 * self._silence_seconds() or 2 * len(silent) > len(members):
                 silent = self._ping([m for m in members if (m.name, m.incarnation) in silent])
-            suspects = [m for m in members if (m.name, m.incarnation) in silent]
+            missed = [m for m in members if (m.name, m.incarnation) in silent]
+            excused = self.crowding.excused({m.peer: m.pid for m in missed})
+            suspects = [m for m in missed if m.peer not in excused]
             doubted = _in_doubt(suspects, members)
-            self._write_off(silent - {(m.name, m.incarnation) for m in doubted})
+            self._write_off({(m.name, m.incarnation) for m in suspects if m not in doubted})
             if doubted:
                 self._write_off(self._ping(doubted, extra_seconds=_DOUBT_SECONDS))
             if 2 * len(self._live_nodes) >= len(self._membership.members()):

@@ -15,7 +15,9 @@ from kestrel.cluster.catalog.records import COORDINATOR
 from kestrel.cluster.context import Context
 from kestrel.cluster.etcd import Created, Delete, Mirror
 from kestrel.cluster.jobs.reach import MISSED, Reach
+from kestrel.cluster.processes import ProcessRegistry
 from kestrel.errors import UnavailableError
+from kestrel.runtime.crowding import Crowding
 
 log = logging.getLogger(__name__)
 
@@ -28,6 +30,7 @@ _REST_SECONDS = 30.0
 def stand_by(context: Context, reach: Reach, done: threading.Event) -> None:
     """Watches over the coordinator until `done`."""
     config, store = context.config, context.config.store_client()
+    crowding = Crowding(store)
     control_nodes = [config.nodes_on(host.name)[:1] for host in config.control_hosts]
     others = [node for nodes in control_nodes for node in nodes if node.host != context.node.host]
 
@@ -38,7 +41,15 @@ def stand_by(context: Context, reach: Reach, done: threading.Event) -> None:
         return store.ping([(node.name, node.endpoint) for node in nodes], _SILENCE_SECONDS)
 
     def is_silent(name: str) -> bool:
-        if not (leader := config.nodes.get(name)) or answers([leader])[0]:
+        if not (leader := config.nodes.get(name)):
+            return False
+        peer = leader.name, leader.endpoint
+        process = (
+            None
+            if (has_answered := answers([leader])[0])
+            else ProcessRegistry(config, leader.host).find(name)
+        )
+        if crowding.excused({peer: process.pid} if process else {}) or has_answered:
             return False
         leader_answers, *others_answer = answers([leader, *(n for n in others if n.host != leader.host)])
         return not leader_answers and 2 * sum(others_answer) >= len(others_answer)
