@@ -38,7 +38,16 @@ from kestrel import errors
 from kestrel.datasets import cards
 from kestrel.verify import brute_force
 
-from .sandbox import BUCKET, Sandbox, descendants, finish, send, wait_for
+from .sandbox import (
+    BUCKET,
+    KESTREL,
+    KESTREL_PATIENT_AT_THE_START,
+    Sandbox,
+    descendants,
+    finish,
+    send,
+    wait_for,
+)
 
 #: In the order in which a job comes to them. It reaches each, whatever its plan.
 MOMENTS = ["task.sample.start", "task.plan.start", "task.route.end", "task.check-ids.end", "upload.before"]
@@ -180,7 +189,9 @@ class Run:
         self._start_driver(k, workers=1)
         time.sleep(self._random.uniform(0, 12))
 
-    def _start_driver(self, k: int, *more: object, workers: int = 2) -> subprocess.Popen:
+    def _start_driver(
+        self, k: int, *more: object, workers: int = 2, program: list = KESTREL
+    ) -> subprocess.Popen:
         urls = (f"s3://{BUCKET}/{self._prefix}/{name}" for name in ("in", "out"))
         options = [
             "--ray",
@@ -197,7 +208,7 @@ class Run:
             *[f"--keep={','.join(KEPT)}"] * self._keeps,
             *more,
         ]
-        self._drivers.append((self._sandbox.popen("knn", *urls, *options), k))
+        self._drivers.append((self._sandbox.popen("knn", *urls, *options, program=program), k))
         return self._drivers[-1][0]
 
     def check(self) -> None:
@@ -373,7 +384,8 @@ class OutputRun(Run):
 
     def stall_every_upload(self) -> None:
         self._sandbox.hold_all("upload.before")
-        done = finish(self._start_driver(self._k, "--wait", "20s", workers=1), check=False)
+        driver = self._start_driver(self._k, "--wait", "20s", workers=1, program=KESTREL_PATIENT_AT_THE_START)
+        done = finish(driver, check=False)
         assert done.returncode == errors.UnavailableError.exit_code, f"exit {done.returncode}: {done.stderr}"
         assert "no upload" in done.stderr and not self._sandbox.s3.names(self._out), done.stderr
         self._sandbox.release()

@@ -28,6 +28,22 @@ BUCKET = "lake"
 #: Only a hang takes this long, even on two slow cores.
 PATIENCE_SECONDS = 300
 KESTREL = [sys.executable, "-m", "kestrel"]
+#: For a test of what a short `--wait` does once the job runs. Ray may take long to start the keeper and the workers.
+PATIENT_AT_THE_START = f"""import dataclasses, sys
+from kestrel import cli
+from kestrel.ray import head, keeper, pool
+
+connect, wait = head._connect, pool.Pool.wait_for_workers
+
+def wait_for_workers(self, resources, *more):
+    wait(self, dataclasses.replace(resources, wait_seconds={PATIENCE_SECONDS}), *more)
+    keeper._FIRST_CALL_SECONDS = 30
+
+head._connect = lambda address, _: connect(address, {PATIENCE_SECONDS})
+keeper._FIRST_CALL_SECONDS, pool.Pool.wait_for_workers = {PATIENCE_SECONDS}, wait_for_workers
+sys.exit(cli.main())
+"""
+KESTREL_PATIENT_AT_THE_START = [sys.executable, "-c", PATIENT_AT_THE_START]
 
 
 def can_isolate() -> bool:
@@ -151,12 +167,20 @@ class Machine:
         common += [f"--node-ip-address={self.address}"] if self._holder else []
         with open(log, "w") as file:
             command = [sys.executable, BIN / "ray", "start", *options, *common]
-            # Linux shares the processor between sessions first, and Ray gives a node only 30 s to start.
             self._ray = self.popen(
                 command, env, stdout=file, stderr=file, start_new_session=bool(self._holder)
             )
+        # Ray gives a node only 30 s to start, however crowded the machine is.
+        self.set_niceness(-10)
         wait_for("Ray", lambda: "--block" in log.read_text() or self._ray.poll() is not None)
         assert self._ray.poll() is None, log.read_text()
+        self.set_niceness(0)
+
+    def set_niceness(self, niceness: int) -> None:
+        """Of Ray's whole session, since Linux shares the processor between sessions first."""
+        if self._holder:
+            with contextlib.suppress(OSError):
+                Path(f"/proc/{self._ray.pid}/autogroup").write_text(str(niceness))
 
     def processes(self, title: str = "") -> list[int]:
         """Those of Ray's here whose command line starts so."""

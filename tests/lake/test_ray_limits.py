@@ -20,7 +20,15 @@ from tests.known.marks import known_but_not_run
 from tests.ports import free_port
 
 from .faults import require_nothing_held
-from .sandbox import Sandbox, descendants, finish, send, wait_for
+from .sandbox import (
+    KESTREL_PATIENT_AT_THE_START,
+    PATIENT_AT_THE_START,
+    Sandbox,
+    descendants,
+    finish,
+    send,
+    wait_for,
+)
 from .test_ray_resume import keepers
 
 ON_RAY = ("--ray", "auto", "--workers", 1, "--regions", 4, "--scores", "--quiet")
@@ -65,7 +73,7 @@ def test_a_stuck_task_is_given_up_after_the_wait(sandbox, job, tmp_path):
     sandbox.hold("task.home.start")
     # On a busy machine the wait may run out before the task has begun.
     for _ in range(10):
-        done = sandbox.run(*job, "--wait", "8s", check=False)
+        done = sandbox.run(*job, "--wait", "8s", check=False, program=KESTREL_PATIENT_AT_THE_START)
         if sandbox.is_held("task.home.start"):
             break
     assert done.returncode == errors.UnavailableError.exit_code and "no task has finished" in done.stderr
@@ -146,14 +154,8 @@ def test_a_strangers_folder_is_not_taken_for_scratch(sandbox, job, tmp_path, is_
     assert os.listdir(home) == ["notes"] and mode == 0o700
 
 
-#: The command, with less patience for a silent head or keeper.
-IMPATIENT = """import sys
-from kestrel import cli
-from kestrel.ray import head, keeper
-
-head._SILENCE_SECONDS_MAX, keeper._FIRST_CALL_SECONDS = 10, 30
-sys.exit(cli.main(sys.argv[1:]))
-"""
+#: The command, with less patience for a silent head, and for its keeper once the job runs.
+IMPATIENT = "from kestrel.ray import head; head._SILENCE_SECONDS_MAX = 10\n" + PATIENT_AT_THE_START
 
 
 def called(sandbox, name: str) -> list[int]:
@@ -172,7 +174,7 @@ def test_a_head_that_is_lost_while_the_job_waits_for_workers_ends_it(job, tmp_pa
         time.sleep(8)  # Until the driver will ask Ray for its free room before it misses the head.
         kill_the_head(sandbox)
         done = finish(driver, check=False)
-    assert done.returncode == errors.UnavailableError.exit_code, done.stderr
+    assert done.returncode == errors.UnavailableError.exit_code and "Ray's head" in done.stderr, done.stderr
 
 
 def test_a_paused_keeper_is_given_up(sandbox, job, tmp_path):
@@ -190,13 +192,15 @@ def test_a_paused_keeper_is_given_up(sandbox, job, tmp_path):
 
 def test_the_only_worker_is_replaced_if_it_stays_paused(sandbox, job, tmp_path):
     sandbox.hold("task.route.start")
-    driver = sandbox.popen(*job, "--workers", 1, "--wait", "45s")
+    driver = sandbox.popen(*job, "--workers", 1, "--wait", "45s", program=KESTREL_PATIENT_AT_THE_START)
     sandbox.wait_until_held("task.route.start")
     send(paused := sandbox.workers(), signal.SIGSTOP)
     sandbox.release()
+    sandbox.nodes[0].set_niceness(-10)  # Ray must start the successor in what is left of the wait.
     try:
         finish(driver)
     finally:
+        sandbox.nodes[0].set_niceness(0)
         send(paused, signal.SIGKILL)
     assert paused and (tmp_path / "out/_report.json").exists()
 

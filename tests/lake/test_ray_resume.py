@@ -13,7 +13,7 @@ from kestrel import errors
 from tests.files import find_files
 
 from .faults import require_nothing_held
-from .sandbox import descendants, finish, send, wait_for
+from .sandbox import KESTREL_PATIENT_AT_THE_START, descendants, finish, send, wait_for
 from .test_ray import two_points
 
 POINTS = np.random.default_rng(0).standard_normal((20_000, 8), np.float32)
@@ -34,10 +34,10 @@ def keepers(sandbox) -> list[int]:
     return sandbox.head.processes("ray::JobKeeper")
 
 
-def kill_driver_at(sandbox, failpoint: str, *arguments) -> set[int]:
+def kill_driver_at(sandbox, failpoint: str, *arguments, **options) -> set[int]:
     """Returns the job's workers."""
     sandbox.hold(failpoint)
-    driver = sandbox.popen(*arguments)
+    driver = sandbox.popen(*arguments, **options)
     sandbox.wait_until_held(failpoint)
     send(descendants(driver.pid), signal.SIGKILL)
     driver.communicate()
@@ -89,7 +89,8 @@ def test_a_change_that_only_a_lost_worker_and_a_lost_driver_saw_fails_the_job(sa
 
 
 def test_workers_that_no_driver_comes_for_end_and_leave_nothing(sandbox, job):
-    kill_driver_at(sandbox, "task.route.end", *job[:5], "--workers", 1, "--regions", 3, "--wait", "15s")
+    words = *job[:5], "--workers", 1, "--regions", 3, "--wait", "15s"
+    kill_driver_at(sandbox, "task.route.end", *words, program=KESTREL_PATIENT_AT_THE_START)
     require_nothing_held(sandbox)
 
 
