@@ -16,6 +16,8 @@ from kestrel.cluster.repair import health
 from kestrel.cluster.restore import labels
 
 PATIENCE_SECONDS = 120
+#: For a job to get as far as a failpoint. That is only the setting of a test, and takes long on crowded cores.
+ARRIVAL_SECONDS = 400
 
 
 class Rig:
@@ -42,8 +44,8 @@ class Rig:
         return path
 
     @staticmethod
-    def until(condition):
-        deadline = time.monotonic() + PATIENCE_SECONDS
+    def until(condition, seconds: float = PATIENCE_SECONDS):
+        deadline = time.monotonic() + seconds
         while not (found := condition()):
             assert time.monotonic() < deadline, "the condition never came true"
             time.sleep(0.05)
@@ -107,7 +109,7 @@ class Rig:
 
     def caught(self, failpoint: str) -> Path:
         """Waits for a process to be held there. Unlinking the path lets it go; its suffix is the pid."""
-        return self.until(lambda: next(self._failpoints.glob(f"{failpoint}.*"), None))
+        return self.until(lambda: next(self._failpoints.glob(f"{failpoint}.*"), None), ARRIVAL_SECONDS)
 
 
 @pytest.fixture

@@ -10,7 +10,7 @@ from typing import NamedTuple
 import pytest
 from kestrel.datasets import cards
 
-PATIENCE_SECONDS = 90
+from tests.cluster.conftest import ARRIVAL_SECONDS
 
 
 class Points(NamedTuple):
@@ -42,7 +42,7 @@ class Failpoints:
 
     def wait(self, point: str) -> int:
         """The pid of the process that has reached `point`."""
-        deadline = time.monotonic() + PATIENCE_SECONDS
+        deadline = time.monotonic() + ARRIVAL_SECONDS
         while not (hits := list(self.folder.glob(f"{point}.*"))):
             assert time.monotonic() < deadline, f"nothing reached {point}"
             time.sleep(0.005)
