@@ -50,8 +50,9 @@ pub struct Setup {
     /// What runs of the job that failed or were cancelled have spent. See [`History::replicated_bytes`].
     #[serde(default)]
     pub earlier_runs: BTreeMap<Kind, u64>,
-    /// No node counts as slow, and no attempt as late. Only the failpoint `job.judge_speed` sets it, for tests that must
-    /// tell a task repeated for a lost file from one repeated for a crowded core. See journal/bugs/tests-that-depended-on-luck.md.
+    /// No node counts as slow, no attempt as late, and no absence as long. Only the failpoint `job.judge_speed` sets it,
+    /// for tests that must tell a task repeated for a lost file from one repeated for a crowded core.
+    /// See journal/bugs/tests-that-depended-on-luck.md.
     #[serde(default)]
     pub ignores_speed: bool,
 }

@@ -57,7 +57,9 @@ def test_a_power_cut_leaves_a_job_under_its_limit_and_what_it_destroyed_still_co
 
 
 def test_a_worker_that_is_killed_as_it_indexes_does_not_fetch_its_points_again(start_rig):
-    rig: Rig = start_rig(2, lease_seconds=30, repair_after_seconds=600)
+    rig: Rig = start_rig(2, lease_seconds=30, repair_after_seconds=600, stall_seconds=3600)
+    # On crowded cores the next worker may take over 20 s to start, and the job would rightly go on without it.
+    rig.arm("job.judge_speed", "always error")
     rig.client.ingest("cards", flat_cloud(30_000))
     options = {"regions": 1, "parts": 2, "max_replication": 1.0}
     # The first victim may be the coordinator too, and its successor finds the points in another way.
