@@ -24,7 +24,7 @@ is taken back or removed by its holder, as after a repair that died half way.
 | What could go wrong | What prevents it |
 |---|---|
 | A busy machine answers late | The stores answer pings on threads of their own, above the tasks' priority. Three must be missed in a row, and time in which the watcher stood still does not count. |
-| The silent host's member of etcd fed the node's mirrors | An idle client of a large cluster looks at its member every 20 s, so a new batch stayed unknown. A node now reads one key when a control host misses a ping, which moves its client and the mirrors with it. Only that host's partners do, so etcd gets no storm. |
+| The silent host's member of etcd fed the node's mirrors | An idle client of a large cluster looks at its member every 20 s, so a new batch could stay unknown. A node now reads one key when a control host misses a ping, which moves its client and the mirrors with it. Only that host's partners do, so etcd gets no storm. The gain is unmeasured: a trace showed that the saving of labels already read a key every two seconds, and moved the client by accident. |
 | A host pauses again and again | Its stand-ins are kept for 30 s after it answers, so the next pause finds them there. |
 | The watcher is cut off | A round that nobody answers starts the count again. And it could reach no taker. |
 | Only one link is cut, so the taker removes each copy | The wait before the same copy is made again doubles, up to ten minutes. If the other holder then really goes, its lease ends the wait. |
