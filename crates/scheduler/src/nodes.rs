@@ -355,9 +355,10 @@ impl Nodes {
         self[id].is_up && !self[id].excluded.holds(self.now)
     }
 
-    /// Whether it is known to have been out of reach at some time since `start`.
+    /// Whether its absence explains that an attempt which began at `start` could not reach it. Workers hear of that late,
+    /// and heed it for a while, so it also fails attempts that begin just after the node's return.
     pub fn was_away_since(&self, id: NodeId, start: f64) -> bool {
-        !self.is_readable(id) || self[id].went_down_at.is_some_and(|time| time >= start)
+        !self.is_readable(id) || self[id].went_down_at.is_some_and(|time| time >= start - EVIDENCE_SECONDS)
     }
 
     /// Whether it has begun to leave: see [`crate::notice`].

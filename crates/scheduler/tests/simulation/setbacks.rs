@@ -9,6 +9,7 @@ use crate::faults::{Fault, Trouble};
 use crate::forever;
 use crate::machines::number;
 use crate::model::Model;
+use crate::parts::connected;
 use crate::world::World;
 
 #[test]
@@ -183,4 +184,32 @@ fn a_contradiction_that_a_coordinator_inherits_fails_the_job_in_its_first_step()
     let mut world = World::new(&model, 1, 0);
     world.machines.all[0].receipts = receipts;
     assert!(matches!(world.run(&[]), Err(Failure::Unsound(why)) if why.contains("ran twice")));
+}
+
+#[test]
+fn a_verdict_that_outlasts_a_pause_accuses_no_link() {
+    let model = connected(3, None);
+    let accusations = |step: u32| {
+        let mut world = World::new(&model, 1, 0);
+        world.fault_round = 3;
+        world.machines.all[1].verdict_seconds = 3.0;
+        let start = 0.25 * f64::from(step);
+        let report =
+            world.run(&[Fault { trouble: Trouble::Pause, node: 1, start, end: start + 2.0 }]).unwrap();
+        let owner = |stage, region| {
+            let done = report.timeline.iter().filter(|span| span.ending == Ending::Done);
+            done.map(|span| (span.task.stage, span.task.index, &span.node))
+                .find(|span| (span.0, span.1) == (stage, region))
+                .unwrap()
+                .2
+        };
+        let has_moved = |region: &u32| {
+            let first = owner(Stage::Index, *region);
+            first != "n1" && first != owner(Stage::Finish, *region)
+        };
+        let moves = (0..3).filter(has_moved).map(|region| format!("{start}: region {region} moved"));
+        let faults = report.faults.iter().filter(|fault| fault.what.contains("cannot be reached"));
+        Vec::from_iter(moves.chain(faults.map(|fault| format!("{start}: {fault:?}"))))
+    };
+    assert_eq!(Vec::from_par_iter((0..20).into_par_iter().flat_map_iter(accusations)), [""; 0]);
 }
