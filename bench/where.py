@@ -63,9 +63,7 @@ def by_the_kernel(meters: list[Any], start: float, end: float) -> list[float]:
     """The shares of the worker, of stores and control, of the network and the rest, of the hypervisor, of the disk, and idle."""
 
     def rate(*columns: str) -> float:
-        spent = (
-            np.diff(np.interp([start, end], m["time"], m[name]))[0] for m in meters for name in columns
-        )
+        spent = (np.diff(np.interp([start, end], m["time"], m[name]))[0] for m in meters for name in columns)
         return float(sum(spent) / len(meters) / (end - start))
 
     worker, ours = rate("worker"), rate("node", "ray", "etcd")
@@ -82,7 +80,9 @@ def why_last(ends: dict[str, float], phase: list[Span], pace: dict[str, float]) 
     last = sorted(ends, key=ends.__getitem__)[-max(1, len(ends) // 20) :]
 
     def of_last_and_all(values: dict[str, float]) -> tuple[float, float]:
-        return float(np.median([values[n] for n in last if n in values])), float(np.median([*values.values()]))
+        return float(np.median([values[n] for n in last if n in values])), float(
+            np.median([*values.values()])
+        )
 
     work, slowness, start = map(of_last_and_all, (cpu, pace, began))
     return f"{work[0] / max(work[1], 1e-9):.1f} | {slowness[0] / slowness[1]:.2f} | {start[0] - start[1]:.0f}"
@@ -113,7 +113,8 @@ def main(path: str, folder: str | None = None, began: str = "0") -> None:
     print(
         "| Phase | Half | 90% | Last | CPU s a machine | Computing | In a task, not computing | No task "
         "| Last: CPU time | slowness | began later, s |"
-        + " Worker | Stores and control | Network | Stolen | Disk | Idle |" * bool(meters)
+        + " Worker | Stores and control | Network | Stolen | Disk | Idle |"
+        * bool(meters)
     )
     for name, stages in PHASES.items():
         phase = [span for span in firsts if span["task"]["stage"] in stages.split()]

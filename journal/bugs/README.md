@@ -267,6 +267,7 @@ Earlier bugs share two entries: [those that the first fault tests found](first-f
 
 ## Replication and memory
 
+- [A stale verdict accused a sound link](stale-verdict-accused-a-link.md)
 - [Getting round a slow node spent the room that was kept for a loss](slow-node-spent-the-room-for-a-loss.md)
 - [Lost work was begun again by workers that were about to end](redo-began-under-a-lost-head.md)
 - [A spell of full disks took a job far over its limit](full-disks-passed-the-limit.md)

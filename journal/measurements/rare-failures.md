@@ -107,7 +107,7 @@ The store's `no_scribbling_reads_as_other_data` had failed with the seeds 59, 20
 
 `test_each_driver_goes_on_where_the_last_was_killed` failed once in a whole run of the tests, at a load of 750 on a machine that lost a sixth of its time to its host. The job was exact, and ended at 4.45 for a forecast of 1.52.
 One worker stalled for over a second in `measure`, and was taken for silent. Just after it was back, another worker's `shrink` failed while it fetched its inputs. We did not find that error's text.
-The schedule then ran the task on another node, which copied the region's index and lists, though the limit had no room for that. **This is not mended.** The likely mend is to try again where the state lies, if an attempt failed on an input whose holder had just been silent.
+The schedule then ran the task on another node, which copied the region's index and lists. [The cause](../bugs/stale-verdict-accused-a-link.md) is mended.
 
 ## Whole runs of the tests
 
