@@ -21,7 +21,7 @@ PHASES = {
     "plan": "sample probe survey limit scan draft plan",
     "route": "route",
     "index": "index profile",
-    "search": "search home scout-search",
+    "search": "search home",
     "sketch": "sketch",
     "match": "match scout-match",
     "refine": "refine",
