@@ -580,6 +580,28 @@ fn a_decoded_file_is_kept_until_a_task_of_another_region_comes_or_the_job_ends()
 }
 
 #[test]
+fn a_task_that_has_no_use_for_its_regions_decoded_file_leaves_it_until_the_scores() {
+    let nodes = Nodes::start();
+    let worker = nodes.worker(|task, _, files| {
+        if task.stage == Stage::Home {
+            files.cached_as(Kind::Points, || files.read(Kind::Points, task.index).map(drop))?;
+        }
+        Ok(TaskOutput::default())
+    });
+    nodes.store(0, Kind::Points, 7);
+    let reads = || !worker.run(&nodes.assignment(Stage::Home, &[(Kind::Points, 7, &[0])])).read.is_empty();
+    let reads_after = |(stage, index)| {
+        let mut between = Assignment { task: TaskId { stage, index }, ..nodes.assignment(stage, &[]) };
+        between.stage.inputs.clear();
+        assert!(worker.run(&between).outcome.is_ok());
+        reads()
+    };
+    assert!(reads());
+    let between = [(Stage::Price, 7), (Stage::Resolve, 7), (Stage::Resolve, 8), (Stage::ScoreAsk, 7)];
+    assert_eq!(between.map(reads_after), [false, false, true, true]);
+}
+
+#[test]
 fn what_was_fetched_beside_a_lost_file_is_kept_and_not_fetched_again() {
     let (nodes, kind) = (Nodes::start(), Kind::Points);
     for (node, index) in [(0, 1), (1, 2), (2, 5)] {

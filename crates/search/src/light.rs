@@ -90,6 +90,7 @@ impl Index {
     }
 
     /// Whether each of these is a position of the index, and the first that has its vector.
+    #[inline]
     pub fn are_first_copies(&self, positions: &[u32]) -> bool {
         let copies = self.later_copy_bits();
         positions
@@ -97,6 +98,7 @@ impl Index {
             .all(|&position| (position as usize) < self.points.len() && !copies.contains(position))
     }
 
+    #[inline]
     fn later_copy_bits(&self) -> &LaterCopies {
         self.later_copies.get_or_init(|| LaterCopies::find(matrix(&self.points), &self.patches))
     }

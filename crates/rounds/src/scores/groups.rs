@@ -53,7 +53,8 @@ pub fn send_parts(context: Context, parts: Vec<DuplicatePart>, points: usize) ->
             blocks.last_mut().expect("it has room").push(piece);
         }
     }
-    GROUP_PARTS.write(context.files, (0..).zip(blocks))
+    let count = blocks.len() as u32;
+    GROUP_PARTS.write(context.files, (0..).zip(blocks).map(|(key, block)| (key, (block, key + 1 == count))))
 }
 
 /// For each segment, its parts of the largest groups: the part's id, and the group's number, from 1 for the largest.
@@ -112,15 +113,17 @@ fn receive_parts(context: Context<'_>) -> Result<(Parts<'_>, Joins<'_>, DenseMem
     let mut dense = Spool::new(files, batch_items.div_ceil(2 + context.spec.dim / 4));
     for key in 0.. {
         let blocks = GROUP_PARTS.read(files, key)?;
-        if blocks.is_empty() {
-            break;
-        }
-        for (segment, part) in blocks.into_iter().flat_map(|(from, block)| std::iter::repeat(from).zip(block))
+        let are_last = blocks.iter().all(|(_, (_, is_last))| *is_last);
+        for (segment, part) in
+            blocks.into_iter().flat_map(|(from, (block, _))| std::iter::repeat(from).zip(block))
         {
             let DuplicatePart { id, points, k_distance, joins: others, dense_members } = part;
             dense_members.into_iter().try_for_each(|member| dense.push((id, member)))?;
             parts.push((DuplicateGroup { id, points, k_distance }, (segment, id)))?;
             others.into_iter().filter(|&other| other != id).try_for_each(|other| joins.push([id, other]))?;
+        }
+        if are_last {
+            break;
         }
     }
     Ok((parts, joins, dense))

@@ -98,7 +98,7 @@ impl Reader<'_> {
         let theirs = numbers.iter().map(|&number| self.neighbours.k_distances[number as usize]);
         let theirs: Vec<f32> =
             if self.scoring == Scoring::Lof { theirs.collect() } else { theirs.map(rounded).collect() };
-        let mut farthest_listing = vec![0.0; theirs.len()];
+        let mut are_vouched = vec![false; theirs.len()];
 
         for (row, (slots, number)) in slots.chunks_exact(k).zip(group.rows.clone()).enumerate() {
             let (k_distance, distances) = (self.own.k_distances[number], || &distances[row * k..][..k]);
@@ -107,9 +107,7 @@ impl Reader<'_> {
                 Scoring::Lof => {
                     Measured { local: lof::reachability(slots, distances(), &theirs).to_bits(), ..none }
                 }
-                Scoring::Combined => {
-                    self.measures(k_distance, slots, distances(), &theirs, &mut farthest_listing)
-                }
+                Scoring::Combined => self.measures(k_distance, slots, distances(), &theirs, &mut are_vouched),
             };
             if self.is_duplicate(k_distance) {
                 for &slot in slots.iter().filter(|&&slot| self.is_duplicate(theirs[slot as usize])) {
@@ -117,22 +115,20 @@ impl Reader<'_> {
                 }
             }
         }
-        for ((&number, listed_at), k_distance) in numbers.iter().zip(farthest_listing).zip(theirs) {
-            if listed_at > self.vouching_share * k_distance {
-                self.vouched[number as usize].store(true, Relaxed);
-            }
+        for (&number, _) in numbers.iter().zip(are_vouched).filter(|&(_, is_vouched)| is_vouched) {
+            self.vouched[number as usize].store(true, Relaxed);
         }
         Ok(measured)
     }
 
-    /// The measures of one list. Unless its point is a suspect, it also raises `farthest_listing` for each neighbour.
+    /// The measures of one list. Unless its point is a suspect, it also marks the neighbours that it vouches for.
     fn measures(
         &self,
         k_distance: f32,
         slots: &[u32],
         distances: &[f32],
         theirs: &[f32],
-        farthest_listing: &mut [f32],
+        are_vouched: &mut [bool],
     ) -> Measured {
         let (stand_in, group_width) = (k_distance.min(self.scale), self.scale / self.duplicate_ratio);
         let (mut sum, mut least, mut is_listed_back) = (0.0, f32::INFINITY, false);
@@ -156,8 +152,7 @@ impl Reader<'_> {
         let [mean, narrow_mean] = [sum, narrow_sum].map(|sum| sum / slots.len() as f64);
         if own < f64::from(self.suspect_ratio) * mean {
             for (&slot, &distance) in slots.iter().zip(distances) {
-                let listed_at = &mut farthest_listing[slot as usize];
-                *listed_at = if distance > *listed_at { distance } else { *listed_at };
+                are_vouched[slot as usize] |= distance > self.vouching_share * theirs[slot as usize];
             }
         }
         let ratio =

@@ -25,8 +25,8 @@ use cpu_time::ThreadTime;
 use kestrel_search::Points;
 use kestrel_store::{Client, Durability, ErrorKind, Folder, Name, Peer, StoreError, failpoint};
 use kestrel_task::{
-    Cached, Class, FileId, Files, JobSpec, Kind, Result, RowsFile, Section, SetAside, TaskError, TaskId,
-    TaskOutput,
+    Cached, Class, FileId, Files, JobSpec, Kind, Result, RowsFile, Section, SetAside, Stage, TaskError,
+    TaskId, TaskOutput,
 };
 
 use self::attempts::{Attempts, Running};
@@ -248,7 +248,12 @@ impl Attempt<'_> {
         }
         // The plan's figure for a task's memory covers its own region's files, and no others.
         if self.assignment.stage.is_regional() {
-            let is_its = |file: FileId| self.only_file(file.kind) == Some(file);
+            // A task between two that read the region's index leaves it there, though it has no use for it.
+            let is_between = stage.is_undivided() && task.stage < Stage::Finish;
+            let is_its = |file: FileId| {
+                self.only_file(file.kind) == Some(file)
+                    || is_between && file.index == task.index && stage.input(file.kind).is_none()
+            };
             self.worker.cache.retain(|(folder, file)| *folder == self.assignment.folder && is_its(*file));
         }
         let output = self.compute_in_pool(cpu_seconds)?;

@@ -153,7 +153,7 @@ pub struct Outgoing {
     pub grids: Vec<Option<i8>>,
     /// The codes of their radii, as the receiver knows them.
     pub radii: Vec<u32>,
-    /// What their answers should be, once they have been completed.
+    /// What their answers should be, once their radii have shrunk.
     pub expected: ExpectedDistances,
 }
 
@@ -178,7 +178,18 @@ pub struct Survivors(#[serde(with = "raw")] pub Vec<u8>);
 /// What `match` found, for the region's `measure`, keyed by sender.
 pub const MATCHED: Channel<RemotePoints> = Channel::new(Kind::Matched);
 /// What `measure` left, with the [`Estimates::levels`] that it told, for the region's `answer`, keyed by sender.
-pub const MEASURED: Channel<(RemotePoints, Code)> = Channel::new(Kind::Measured);
+pub const MEASURED: Channel<(RemotePoints, Drops)> = Channel::new(Kind::Measured);
+
+/// How far some points' levels lie below their top ones, in a form that is quicker to read than the message's.
+#[derive(Serialize, Deserialize)]
+pub struct Drops {
+    /// Numbers: how many each point has.
+    #[serde(with = "raw")]
+    pub counts: Vec<u8>,
+    /// Those of each point in turn, ascending.
+    #[serde(with = "raw")]
+    pub drops: Vec<u16>,
+}
 
 /// Another region's points as their receiver knows them so far, with the local points that they may pair with.
 #[derive(Serialize, Deserialize)]
@@ -278,20 +289,14 @@ pub const SHRUNK: Channel<Shrunk> = Channel::new(Kind::Shrunk);
 /// The survivors of one [`Estimates`], and what their sender has made of it.
 #[derive(Serialize, Deserialize)]
 pub struct Shrunk {
-    /// The points, with the radii that the receiver knows.
+    /// The points, with the radii that the receiver knows, and what their answers should be.
     pub sent: Outgoing,
-    /// Numbers: their [`Refinements::errors`].
-    #[serde(with = "raw")]
-    pub errors: Vec<u8>,
     /// The code of each one's shrunken radius.
     #[serde(with = "raw")]
     pub radii: Vec<u32>,
     /// Flags: whether it may still have a neighbour there.
     #[serde(with = "raw")]
     pub are_in_reach: Vec<u8>,
-    /// See [`Estimates::levels`].
-    #[serde(with = "raw")]
-    pub levels: Vec<u8>,
     /// See [`Estimates::are_judged`].
     #[serde(with = "raw")]
     pub are_judged: Vec<u8>,

@@ -206,7 +206,8 @@ pub struct Measures {
 pub const MEASURE_COUNTS: Channel<[[Histogram; 3]; 2]> = Channel::new(Kind::MeasureCounts);
 
 /// From `score-combine` to `score-rank`, in blocks under the keys from 0 on: see [`DuplicatePart::worth_passing_on`].
-pub const GROUP_PARTS: Channel<Vec<DuplicatePart>> = Channel::new(Kind::GroupParts);
+/// Each says whether it is its segment's last, since asking for one more key takes a request to every node.
+pub const GROUP_PARTS: Channel<(Vec<DuplicatePart>, bool)> = Channel::new(Kind::GroupParts);
 
 /// From `score-rank` to every `scores`.
 pub const MEASURE_TOTALS: Channel<Totals> = Channel::new(Kind::MeasureTotals);
