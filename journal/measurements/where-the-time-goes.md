@@ -63,7 +63,7 @@ A phase's window runs from the moment when 90% of the machines had finished the 
 ### etcd collapsed first
 
 The first try had etcd on hosts of one core, like the four runs before it. All 400 got workers. But the first member's core was about nine tenths busy at rest, and 400 ingests at once took it over the edge.
-Renewals timed out, leases were lost, Ray's head moved, and no batch was acknowledged in four minutes. Over 90% of the slow requests in its log were the clients' own checks of their member.
+Renewals timed out, leases were lost, Ray's head moved, and no batch was acknowledged in four minutes. About nine tenths of the slow requests in its log were the clients' own checks of their member.
 
 On the larger hosts, etcd's meters showed the load at rest, for each second and all three members together:
 
