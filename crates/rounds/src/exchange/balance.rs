@@ -153,19 +153,17 @@ pub fn balance(context: Context) -> Result<TaskOutput> {
     Ok(TaskOutput { revision: Some(revision), ..TaskOutput::default() })
 }
 
-/// Lays a region's large senders, with the seconds that each brings, end to end across its parts, in the order in
-/// which they are expected. Returns the parts of each, and the last ones, which all other senders share.
-/// So a region can begin once its first few senders have written, without waiting for the slowest of all.
+/// Lays a region's senders, with the seconds that each brings, end to end across its parts, in the order in which they
+/// are expected. Returns the parts of each, and those to which any other region writes: the last one, unless no sender
+/// is known. So a part waits only for a few senders that end together, and only the last for the slowest of all.
 fn deal_parts(inbox: &[(usize, f64)], parts: u32) -> (Vec<(usize, Range<u32>)>, Range<u32>) {
     let part_seconds = inbox.iter().map(|sender| sender.1).sum::<f64>() / f64::from(parts);
     let (mut own_parts, mut end) = (Vec::new(), 0.0);
-    for &(sender, seconds) in
-        inbox.iter().filter(|sender| sender.1 > tuning::EARLY_SENDER_SHARE_MIN * part_seconds)
-    {
+    for &(sender, seconds) in inbox.iter().filter(|_| part_seconds > 0.0) {
         let start = end;
         end += seconds / part_seconds;
-        let (whole, middle) =
-            ((start + 0.5) as u32..((end + 0.5) as u32).min(parts), ((start + end) / 2.0) as u32);
+        let whole = (start + 0.5) as u32..((end + 0.5) as u32).min(parts);
+        let middle = (((start + end) / 2.0) as u32).min(parts - 1);
         own_parts.push((sender, if whole.is_empty() { middle..middle + 1 } else { whole }));
     }
     (own_parts, ((end + 0.5) as u32).min(parts - 1)..parts)
@@ -431,12 +429,12 @@ mod tests {
     }
 
     #[test]
-    fn large_senders_get_parts_of_their_own_in_order_and_small_ones_share_the_last() {
-        let inbox = [(7, 1.0), (3, 30.0), (5, 4.0), (2, 6.0), (9, 20.0)]
-            .into_iter()
-            .chain((10..29).map(|at| (at, 1.0)));
-        let dealt = vec![(3, 0..3), (5, 3..4), (2, 3..4), (9, 4..6)];
-        assert_eq!(deal_parts(&Vec::from_iter(inbox), 8), (dealt, 6..8));
+    fn senders_get_parts_in_order_and_unknown_ones_the_last() {
+        let inbox =
+            [(7, 1.0), (3, 30.0), (5, 4.0), (2, 6.0), (9, 20.0), (4, 9.0), (6, 0.0), (1, 10.0), (8, 0.0)];
+        let (dealt, others) = deal_parts(&inbox, 8);
+        let parts = Vec::from_iter(dealt.into_iter().map(|(_, parts)| parts));
+        assert_eq!((parts, others), (vec![0..1, 0..3, 3..4, 3..4, 4..6, 6..7, 7..8, 7..8, 7..8], 7..8));
         assert_eq!(deal_parts(&[(1, 5.0)], 1), (vec![(1, 0..1)], 0..1));
         assert_eq!(deal_parts(&[(1, 0.0)], 4), (vec![], 0..4));
     }
