@@ -137,6 +137,10 @@ class Checker:
             counts.update({f"jobs with {trait}" for op in job.exports for trait in op.got.get("traits", ())})
         return counts
 
+    def batches_read(self, export: Op) -> frozenset[int]:
+        """By the ids of its rows, and for queries by its report too, which `exact` then holds the lists against."""
+        return batches_of(self.history.rows(export.got["rows"]).ids).union(export.got.get("batches", ()))
+
     def exact(self, job: Job) -> Iterator[Violation]:
         """Every row that was read equals brute force over whole batches, and none is missing."""
         if not job.runs:
@@ -147,11 +151,14 @@ class Checker:
                 yield Violation("exact", f"{op}: {op.got['malformed']}")
                 continue
             rows = self.history.rows(op.got["rows"])
-            batches = batches_of(rows.ids)
+            batches, sent = self.batches_read(op), job.runs[0].sent
             if not batches or not batches <= {op.subject for op in self.of("ingest")}:
                 yield Violation("exact", f"{op} has no rows, or ids that nobody sent")
                 continue
-            truth = self.points.brute_force(batches, job.runs[0].sent["k"])
+            if "queries-batch" in sent:
+                truth = self.points.of_queries(batches, sent["k"], "without" in sent)
+            else:
+                truth = self.points.brute_force(batches, sent["k"])
             if difference := differ(rows, truth):
                 yield Violation("exact", f"{op}: {difference}")
             elif "scores" in job.runs[0].sent and not scores_agree(rows, truth, job.runs[0].sent):
@@ -226,8 +233,8 @@ class Checker:
             # A restore may forget a job that has not committed, which then takes its batches anew.
             if self.meets_a_restore(start, first_end(job.committed)):
                 end = first_end(job.committed)
-            for name in {op.got["rows"] for op in job.exports if "rows" in op.got}:
-                yield View(job.name, batches_of(self.history.rows(name).ids), start, end)
+            for op in {op.got["rows"]: op for op in job.exports if "rows" in op.got}.values():
+                yield View(job.name, self.batches_read(op), start, end)
 
     def snapshots(self) -> Iterator[Violation]:
         """Jobs and listings see every batch acknowledged before them, and none that could not be there."""
@@ -261,10 +268,9 @@ class Checker:
         for job in self.jobs:
             for op in job.exports[:1]:
                 if job.runs and "rows" in op.got:
-                    sent, batches = job.runs[0].sent, batches_of(self.history.rows(op.got["rows"]).ids)
-                    answers[batches, sent["k"], sent.get("scoring")][op.got["rows"], op.got.get("digest")] = (
-                        op
-                    )
+                    sent, batches = job.runs[0].sent, self.batches_read(op)
+                    question = batches, sent["k"], sent.get("scoring"), "without" in sent
+                    answers[question][op.got["rows"], op.got.get("digest")] = op
         for outputs in answers.values():
             if len(outputs) > 1:
                 yield Violation("same answer", " differs from ".join(map(str, outputs.values())))
@@ -345,6 +351,8 @@ def differ(rows: Rows, truth: Rows) -> str | None:
 
 def scores_agree(rows: Rows, truth: Rows, options: dict) -> bool:
     """The values of a combined score are left to `verify`, and to the rule of the same answer."""
+    if options.get("scoring") == "k-distance":
+        return rows.lof is not None and np.array_equal(rows.lof, truth.distances[:, -1])
     if options.get("scoring") == "combined":
         return rows.lof is not None and bool((rows.lof >= 1).all())
     return rows.lof is not None and np.allclose(rows.lof, local_outlier_factor(truth), rtol=1e-5, atol=0)

@@ -121,7 +121,11 @@ class Client:
             try:
                 report = json.loads((out / "_report.json").read_text())
                 rows = self.history.keep_rows(read_rows(out, self.points.id_type))
-                return {"rows": rows, "digest": report["digest"], "traits": traits(report)}
+                # The rows of queries do not show which batches were searched.
+                read = (
+                    {"batches": [int(name[1:]) for name in report["batches"]]} if "queries" in report else {}
+                )
+                return {"rows": rows, "digest": report["digest"], "traits": traits(report), **read}
             except (OSError, ValueError, KeyError) as error:
                 return {"malformed": repr(error)}
 
@@ -195,6 +199,8 @@ class Client:
 def traits(report: dict) -> list[str]:
     """What a job went through, by its own account. This is only counted, to show what the runs covered."""
     exchange = report["plan"]["chosen"]["exchange"]
+    if "queries" in report:
+        return ["queries", *["queries, tasks redone"] * bool(report["tasks_redone"])]
     has_open_points = report["kinds"].get("answers", {}).get("written_bytes")
     if not has_open_points:
         return []

@@ -84,6 +84,25 @@ class Points:
         first = by_id[np.argsort(squared[:, by_id], axis=1, kind="stable")[:, :k]]
         return np.take_along_axis(squared, first, axis=1), ids[first]
 
+    def listed_ids(self) -> np.ndarray:
+        """Those that a job with `--without` is told to leave out."""
+        return self.batch(1)[0][::3]
+
+    @cache  # noqa: B019
+    def of_queries(self, batches: frozenset[int], k: int, is_without: bool) -> Rows:
+        """The contract's answer for the points of batch 0 among the other `batches`, in order of id."""
+        ids, points = (np.concatenate(each) for each in zip(*map(self.batch, batches - {0}), strict=True))
+        by_id = np.argsort(ids)
+        by_id = by_id[~np.isin(ids[by_id], self.listed_ids())] if is_without else by_id
+        ids, points, (own, queries) = ids[by_id], points[by_id], self.batch(0)
+        squared, order = np.zeros((len(own), len(ids))), np.argsort(own)
+        for axis in range(self.dim):
+            squared += np.square(queries[order, axis, None].astype(np.float64) - points[:, axis])
+        first = np.argsort(squared, axis=1, kind="stable")[:, :k]
+        return Rows(
+            own[order], ids[first], np.sqrt(np.take_along_axis(squared, first, axis=1)).astype(np.float32)
+        )
+
     def brute_force(self, batches: frozenset[int], k: int) -> Rows:
         """The contract's answer over these batches, in order of id."""
         ids = np.concatenate([self.batch(number)[0] for number in batches])

@@ -5,7 +5,7 @@ from collections.abc import Callable
 from pathlib import Path
 from random import Random
 
-from . import interruptions, reshaping, schedule, successions
+from . import interruptions, queries, reshaping, schedule, successions
 from .client import Client
 from .cluster import IMPATIENT_WITH_DISKS, LEASE_SECONDS, Cluster, Stuck
 from .history import History
@@ -21,6 +21,8 @@ PART_SECONDS = 0.3
 
 def family_of(seed: int) -> tuple[Callable[[int, float], schedule.Schedule], type[Nemesis]]:
     """What draws the seed's faults, and what carries them out."""
+    if queries.is_queried(seed):
+        return queries.draw, Nemesis
     if successions.has_successions(seed):
         return successions.draw, successions.SuccessionNemesis
     if reshaping.is_reshaped(seed):
@@ -50,8 +52,11 @@ def make_cluster(seed: int, kestrel: Path, logs: Path, rng: Random) -> Cluster:
 def run_in_sandbox(seed: int, kestrel: Path, folder: Path) -> None:
     draw, make_nemesis = family_of(seed)
     plan, rng = draw(seed, LEASE_SECONDS), Random(seed)
+    data_seed, make_workload = seed, Workload
+    if queries.is_queried(seed):
+        seed, make_workload = queries.plain_seed(seed), queries.QueryWorkload
     points = Points(
-        seed,
+        data_seed,
         dim=rng.choice([3, 8, 24, 24]),
         batch_points=500,
         id_type="uint64" if seed % 3 else "int64",
@@ -63,7 +68,7 @@ def run_in_sandbox(seed: int, kestrel: Path, folder: Path) -> None:
 
     prepare_sandbox()
     cluster = make_cluster(seed, kestrel, folder / "logs", rng)
-    workload = Workload(
+    workload = make_workload(
         Client("first", kestrel, cluster.environment, "d", points, history, PATIENCE_SECONDS), seed
     )
     nemesis = make_nemesis(cluster, workload, schedule.is_lagging(seed))

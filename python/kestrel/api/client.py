@@ -70,12 +70,14 @@ class Client:
         reject_to: str | os.PathLike | None = None,
         max_rejects: int = REJECTS_DEFAULT,
         by_position: bool = False,
+        model: str | None = None,
     ) -> Batch | None:
         """Adds points, given as to `kestrel.knn`, and returns once all their copies are stored.
 
         A batch is known by its contents, so the same points are never added twice. Every row needs an id or a key that is
         distinct across the whole dataset: give `ids` or `first_id` with every matrix but the first, and `first_id` with a table that has neither.
         All batches of a dataset have one `metric`, which its jobs use, and one kind of id, and `keep` the same columns.
+        `model` names the encoder of the vectors. Once a batch of a dataset has one, every later batch must name the same.
         `by_position` confirms that the dataset's batches without names have this one's features, in its order.
 
         With `reject_to`, up to `max_rejects` bad rows of files with ids or keys are listed in that file and left out, with a warning.
@@ -85,7 +87,7 @@ class Client:
         first_id = None if first_id is None else operator.index(first_id)
 
         def store(source: Source, stamp: str = "") -> ingest.Acknowledgement:
-            given = {"feed_stamp": stamp, "by_position": by_position, "first_id": first_id}
+            given = {"feed_stamp": stamp, "by_position": by_position, "first_id": first_id, "model": model}
             return ingest.ingest(self._config, self._etcd, dataset, source, batch, **given)
 
         def add(given, keep, stamp: str) -> ingest.Acknowledgement:
@@ -102,7 +104,7 @@ class Client:
             raise InputError("files carry their own ids, or take a `first_id`; leave `ids` out")
         reading = Reading.of(id_column, vector_column, round_float64, metric)
         rejects = Rejects(reject_to, max_rejects, warnings.warn) if reject_to else None
-        feed = Feed(dataset, batch, paths, reading, inputs.names_in(keep), rejects, first_id)
+        feed = Feed(dataset, batch, paths, reading, inputs.names_in(keep), rejects, first_id, model)
         if not (answer := ingest_feed(self._config, self._etcd, feed, add)):
             warnings.warn(EMPTY_FEED, stacklevel=2)
         return answer and answer.batch
@@ -139,12 +141,13 @@ class Client:
         priority: str | None = None,
         since=None,
         until=None,
+        without=None,
         **options,
     ) -> JobResult:
         """Finds the neighbours of all points acknowledged so far, and returns once that has committed.
 
         The job goes on if this process ends, and the same call follows it again. `options` are
-        `scores`, `on_repeat`, `regions`, `max_replication` and `deadline_seconds`. Raises `JobFailedError` with the reason.
+        `scores`, `on_repeat`, `queries_batch`, `regions`, `max_replication` and `deadline_seconds`. Raises `JobFailedError` with the reason.
 
         A job that failed or was cancelled is resumed on the batches that it had. If one has since been dropped,
         this raises `ConflictError`: `delete` the job to start afresh, or pass `same_batches` to use the dropped points.
@@ -154,10 +157,18 @@ class Client:
         With the dates `since` and `until`, a new job leaves out the batches whose names begin with an earlier or a later
         one. `afresh` then compares no batch from before `since`, so a job outlasts the expiry of its oldest.
 
+        With `queries_batch`, a name or a pattern such as "2026-03-30*", only the rows of those batches are searched for,
+        among the other batches, and each scores its k-distance. `without` maps columns to values, as `exclude` does in
+        `outliers`: rows that have one are not searched, and are nobody's neighbours. Other values make another job.
+
         `priority` is "low", "normal" or "high". A higher job runs at once, and the lower resumes afterwards.
         """
         chosen, window = JobOptions(k, **options), Window.of(since, until)
         request = starting.Request(job, dataset, chosen, same_batches, afresh, priority, window)
+        if without is not None:
+            from kestrel.cluster.jobs.without import added_to, column_types
+
+            request = added_to(request, without, column_types(self._etcd, dataset))
         started = starting.start(self._config.store_client(), catalog := self._etcd, request)
         committed = jobs.follow(catalog, started, self._config.settings.stall_seconds, _ignore, _ignore)
         result = JobResult(self._config, catalog, job)

@@ -50,11 +50,13 @@ def add_job_options(parser: argparse.ArgumentParser) -> None:
     add("--scoring", metavar="NAME", help=f"--scores, with one of {', '.join(SCORINGS)} (default: the first)")
 
 
-def job_options(arguments: argparse.Namespace) -> JobOptions:
-    """The options that the flags of `add_job_options` ask for."""
+def job_options(arguments: argparse.Namespace, **more) -> JobOptions:
+    """The options that the flags of `add_job_options` ask for, and `more`."""
     scores = arguments.scoring or arguments.scores
     planning = arguments.regions, arguments.max_replication, arguments.deadline
-    return JobOptions(arguments.k, *planning, scores, arguments.parts, arguments.insist, arguments.segments)
+    return JobOptions(
+        arguments.k, *planning, scores, arguments.parts, arguments.insist, arguments.segments, **more
+    )
 
 
 def add_input_options(parser: argparse.ArgumentParser) -> None:
@@ -155,18 +157,24 @@ def add_ranking_options(parser: argparse.ArgumentParser) -> None:
     )
 
 
-def ranking(arguments: argparse.Namespace, report: dict) -> dict:
-    """The keywords of `outliers` that `add_ranking_options` describes, for the result with this `report`."""
+def value_lists(option: str, texts: list[str], types: dict[str, str]) -> dict[str, list]:
+    """The values of each column, from an option that takes COLUMN=@FILE. `types` are those of the columns."""
     from kestrel.io.value_list import values_of
 
-    exclude = {}
-    for text in arguments.exclude:
+    lists = {}
+    for text in texts:
         name, equals, value = text.partition("=")
         if not equals:
-            raise InputError(f"--exclude is {text!r}; give a column and a file, such as card_id=@frozen.csv")
-        if not (values := values_of(value, name, (report.get("kept") or {}).get(name, ""))):
+            raise InputError(f"{option} is {text!r}; give a column and a file, such as card_id=@frozen.csv")
+        if not (values := values_of(value, name, types.get(name, ""))):
             print(f"note: {value[1:]} has no values, so it excludes nothing", file=sys.stderr)
-        exclude.setdefault(name, []).extend(values)
+        lists.setdefault(name, []).extend(values)
+    return lists
+
+
+def ranking(arguments: argparse.Namespace, report: dict) -> dict:
+    """The keywords of `outliers` that `add_ranking_options` describes, for the result with this `report`."""
+    exclude = value_lists("--exclude", arguments.exclude, report.get("kept") or {})
     earlier = None if arguments.new_since is None else open_result(arguments, arguments.new_since)
     chosen = {name: getattr(arguments, name) for name in ("where", "batch", "by")}
     return chosen | {"exclude": exclude, "new_since": earlier}

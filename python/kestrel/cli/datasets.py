@@ -45,6 +45,11 @@ def register(commands) -> None:
         help="confirm that the dataset's batches without names have these features, in this order",
     )
     add(
+        "--model",
+        metavar="NAME",
+        help="the encoder of the vectors; a dataset has one, and refuses a batch of another",
+    )
+    add(
         "--reject-to",
         metavar="FILE",
         help="leave bad rows out, and list them here as CSV, or in a .parquet; it needs ids or keys",
@@ -117,6 +122,7 @@ def _ingest(arguments) -> None:
                     stamp,
                     arguments.by_position,
                     arguments.first_id,
+                    arguments.model,
                 )
             finally:
                 _status("")
@@ -134,6 +140,7 @@ def _ingest(arguments) -> None:
         arguments.keep,
         rejects,
         arguments.first_id,
+        arguments.model,
     )
     known = arguments.if_changed and feed.unchanged_batch(config, etcd, files)
     answer = known or feed.ingest_feed(config, etcd, files, add)
@@ -167,6 +174,7 @@ def _list_datasets(arguments) -> None:
                     "dataset": d.name,
                     "dim": str(d.dim),
                     "metric": d.metric,
+                    **({"model": d.model or ""} if any(each.model for each in found) else {}),
                     "batches": f"{d.batches:,}",
                     **_amount(d),
                 }
@@ -244,7 +252,10 @@ def _drain(arguments) -> None:
 
 def _fields(batch) -> dict:
     shown = ("name", "folder", "points", "dim", "id_type", "kept", "shards", "size", "digest", "ingested_at")
-    return {name: getattr(batch, name) for name in shown} | {"features": list(batch.features)}
+    return {name: getattr(batch, name) for name in shown} | {
+        "features": list(batch.features),
+        "model": batch.model or None,
+    }
 
 
 def _amount(batch_or_dataset) -> dict:

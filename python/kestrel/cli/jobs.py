@@ -1,6 +1,5 @@
 """`kestrel run`, `plan`, `jobs`, `cancel`, `delete` and `expire`."""
 
-import dataclasses
 import functools
 import json
 
@@ -17,6 +16,7 @@ def register(commands) -> None:
     parser = add("plan", _plan, "forecast a job's replication, time, memory and disk, without running it")
     parser.add_argument("dataset", metavar="DATASET")
     shared.add_job_options(parser)
+    _add_queries_option(parser)
     parser.add_argument("--json", action="store_true")
 
     parser = add(
@@ -31,6 +31,15 @@ def register(commands) -> None:
     parser.add_argument("dataset", metavar="DATASET")
     parser.add_argument("--job", required=True, metavar="ID", help="names the job and its result")
     shared.add_job_options(parser)
+    _add_queries_option(parser)
+    parser.add_argument(
+        "--without",
+        action="append",
+        default=[],
+        metavar="COLUMN=@FILE",
+        help="leave out the rows with a value in this file, which is as for `outliers --exclude`: they are not searched, "
+        "and are nobody's neighbours",
+    )
     parser.add_argument(
         "--same-batches", action="store_true", help="retry it even on batches that have since been dropped"
     )
@@ -42,7 +51,7 @@ def register(commands) -> None:
     parser.add_argument(
         "--afresh",
         action="store_true",
-        help="replace a job of this id that has other batches than the dataset has now, or has stopped and cannot be "
+        help="replace a job of this id that has other batches than the dataset has now, or other values for --without, or has stopped and cannot be "
         "resumed; a committed result stays until the new one commits",
     )
     parser.add_argument(
@@ -79,6 +88,16 @@ def register(commands) -> None:
     )
 
 
+def _add_queries_option(parser) -> None:
+    parser.add_argument(
+        "--queries-batch",
+        action="append",
+        metavar="PATTERN",
+        help="search only for the rows of the batches that match, such as `2026-03-30*`, among the job's other batches; "
+        "each scores its k-distance",
+    )
+
+
 def _connect(arguments):
     config, etcd = shared.connect(arguments)
     return etcd, config.settings.stall_seconds
@@ -90,16 +109,24 @@ def _run(arguments) -> None:
     from kestrel.cluster.jobs import client, starting
     from kestrel.cluster.jobs.window import Window
 
+    options = shared.job_options(
+        arguments, on_repeat=arguments.on_repeat, queries_batch=arguments.queries_batch
+    )
     request = starting.Request(
         arguments.job,
         arguments.dataset,
-        dataclasses.replace(shared.job_options(arguments), on_repeat=arguments.on_repeat),
+        options,
         arguments.same_batches,
         arguments.afresh,
         arguments.priority,
         Window.of(arguments.since, arguments.until),
     )
     config, etcd = shared.connect(arguments)
+    if arguments.without:
+        from kestrel.cluster.jobs import without
+
+        types = without.column_types(etcd, arguments.dataset)
+        request = without.added_to(request, shared.value_lists("--without", arguments.without, types), types)
     job, patience = starting.start(config.store_client(), etcd, request), config.settings.stall_seconds
     was_committed = job.state == records.COMMITTED
     if job.is_afresh:
@@ -126,6 +153,12 @@ def _run(arguments) -> None:
         progress.warn(warning)
     if count := job.summary.get("rows_left_out"):
         progress.warn(f"left out {units.format_count(count, 'row')} whose id or key an older batch has")
+    if listed := job.summary.get("without"):
+        for name, count in listed["columns"].items():
+            progress.note(
+                f"note: --without {name}: {count['matched']:,} of {count['values']:,} values matched"
+            )
+        progress.note(f"note: --without left out {units.format_count(listed['rows'], 'row')}")
     if not arguments.quiet:
         print(f"job {job.id} {'had already' if was_committed else 'has'} committed\n{summary(job.summary)}")
 
@@ -135,7 +168,8 @@ def _plan(arguments) -> None:
     from kestrel.cluster.jobs import client
 
     etcd, patience = _connect(arguments)
-    answer = client.forecast(etcd, arguments.dataset, shared.job_options(arguments), patience)
+    options = shared.job_options(arguments, queries_batch=arguments.queries_batch)
+    answer = client.forecast(etcd, arguments.dataset, options, patience)
     spec, forecast = answer["spec"], answer["plan"]
     if arguments.json:
         print(json.dumps({"dataset": arguments.dataset, **spec, **forecast}, indent=2))

@@ -110,7 +110,7 @@ def _print_explanation(found) -> None:
             + f"id {point['id']} scores {short_number(point['score'])}, as {REASONS[point['reason']]}"
         )
         own, *theirs = rows["k_distance"].to_pylist()
-        if theirs:
+        if theirs and None not in theirs:
             print(
                 f"its neighbours lie {short_number(rows[1][1].as_py())} to {short_number(own)} away, "
                 f"and their own k-distances average {short_number(sum(theirs) / len(theirs))}"

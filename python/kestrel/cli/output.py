@@ -41,7 +41,9 @@ def print_columns(found: pa.Table) -> None:
     columns = {}
     for name in found.column_names:
         if name in ("score", "k_distance"):
-            columns[name.replace("_", "-")] = list(map(short_number, found[name].to_pylist()))
+            columns[name.replace("_", "-")] = [
+                "" if each is None else short_number(each) for each in found[name].to_pylist()
+            ]
         elif name == "neighbors":
             columns["neighbours"] = list(map(some, found[name].to_pylist()))
         elif name != "distances":

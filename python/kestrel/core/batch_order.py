@@ -2,8 +2,9 @@
 
 import contextlib
 import re
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Sequence
 from datetime import date
+from fnmatch import fnmatchcase
 from typing import TypeVar
 
 Named = TypeVar("Named")
@@ -17,6 +18,12 @@ def date_of(name: str) -> date | None:
         if found := _DATE.match(name):
             return date.fromisoformat(found[0])
     return None
+
+
+def matching(batches: Sequence[str], patterns: Sequence[str]) -> list[str]:
+    """Those of `batches` that are among the `patterns`, or match one with a `*`."""
+    exact, starred = set(patterns), [pattern for pattern in patterns if "*" in pattern]
+    return [name for name in batches if name in exact or any(fnmatchcase(name, each) for each in starred)]
 
 
 def oldest_first(ingested: Iterable[Named], name: Callable[[Named], str] = str) -> list[Named]:

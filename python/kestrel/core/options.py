@@ -3,6 +3,7 @@
 import math
 import numbers
 import operator
+from collections.abc import Sequence
 from dataclasses import dataclass
 
 from kestrel.errors import InputError
@@ -60,6 +61,8 @@ class JobOptions:
     `scores` names one of `SCORINGS`, or is true for the first.
     `insist` runs a plan that is forecast not to fit memory or disk, which is otherwise refused.
     `on_repeat` is "first" for a cluster's job that counts an id once if several batches have it. "fail" is held as None.
+    `queries_batch` has the names or patterns of the batches whose rows a cluster's job searches for among its others.
+    `without` stands for the values whose rows such a job leaves out.
     """
 
     k: int = 20
@@ -71,6 +74,8 @@ class JobOptions:
     insist: bool = False
     segments: int | None = None
     on_repeat: str | None = None
+    queries_batch: Sequence[str] | None = None
+    without: str | None = None
 
     def __post_init__(self):
         object.__setattr__(self, "k", whole_number("k", self.k))
@@ -86,6 +91,16 @@ class JobOptions:
         if self.on_repeat not in (None, "fail", "first"):
             raise InputError(f"on repeat is {self.on_repeat!r}: choose fail or first")
         object.__setattr__(self, "on_repeat", "first" if self.on_repeat == "first" else None)
+        if (patterns := self.queries_batch) is not None:
+            patterns = [patterns] if isinstance(patterns, str) else list(patterns)
+            if not patterns or not all(isinstance(each, str) and each for each in patterns):
+                raise InputError(
+                    f"queries batch is {self.queries_batch!r}: name a batch, or a pattern with *"
+                )
+            if self.scores not in (None, True, False, "k-distance"):
+                raise InputError(f"scores is {self.scores!r}, but the score of a query is its k-distance")
+            object.__setattr__(self, "queries_batch", tuple(sorted({*patterns})))
+            object.__setattr__(self, "scores", "k-distance")
         if self.scores in (True, False):
             object.__setattr__(self, "scores", SCORINGS[0] if self.scores else None)
         object.__setattr__(self, "scores", SCORING_ALIASES.get(self.scores, self.scores))

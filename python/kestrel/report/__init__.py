@@ -40,6 +40,8 @@ def _header(title: str, report: dict) -> Markup:
     if batches := report.get("batches"):
         span = batches[0] if len(batches) == 1 else f"{batches[0]} to {batches[-1]}"
         window += f" of {report['dataset']}, in {len(batches):,} batch{'es' * (len(batches) > 1)}: {span}"
+    if "queries" in report:
+        window = f"{report['queries']:,} queries, against the other {window}"
     about = [f"Exact {report['k']} nearest neighbours", "digest " + report["digest"]]
     warning = (report["plan"] or {}).get("warning")
     return tag(

@@ -184,8 +184,8 @@ def _neighbours(point: dict, names: list[str], kept: Mapping, rows: Mapping[int,
     def row(other: int, distance: float) -> list[object]:
         return [
             short_number(distance),
-            short_number(neighbourhood.k_distance(rows[other])),
-            *kept[other],
+            short_number(neighbourhood.k_distance(rows[other])) if other in rows else "",
+            *(kept[other] or [""] * len(names)),
             tag("code", other),
         ]
 
@@ -195,7 +195,8 @@ def _neighbours(point: dict, names: list[str], kept: Mapping, rows: Mapping[int,
         numeric=[0, 1],
     )
     caption = "Distances from the red point are to scale. Each disc is a neighbour's own k-distance."
-    drawn = neighbourhood.picture(point, near, rows)
+    # The neighbours of a query have no lists to draw from.
+    drawn = neighbourhood.picture(point, near, rows) if rows else None
     return tag(
         "div",
         drawn and tag("figure", drawn, tag("figcaption", caption, class_="caption")),

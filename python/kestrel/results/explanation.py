@@ -29,16 +29,20 @@ def explain(result: RowReader, where: Where, top: int, batch: str | Sequence[str
     distances = np.array([[0, *point["distances"]] for point in points], np.float32)
     wanted, places = np.unique(ids.ravel(), return_inverse=True)
 
-    measures, id_type = measures_of(result, wanted).take(places), row_schema(result.report)[0].type
+    def for_each_entry(known: pa.Table) -> pa.Table:
+        """The neighbours of a query have no rows, and so no measures. Nor has a folder their kept columns."""
+        return known.take(pc.index_in(pa.array(wanted), known["id"].combine_chunks())).take(places)
+
+    measures, id_type = for_each_entry(measures_of(result, wanted)), row_schema(result.report)[0].type
     columns = {
         ranking.unused_name("point", names): pa.array(ids[:, 0].repeat(ids.shape[1])).cast(id_type),
         ranking.unused_name("rank", names): np.tile(np.arange(ids.shape[1]), len(ids)),
         ranking.unused_name("distance", names): distances.ravel(),
-        "id": measures["id"].cast(id_type),
+        "id": pa.array(ids.ravel()).cast(id_type),
     }
     columns |= {name: measures[name] for name in ("score", "reason", "k_distance")}
     if names:
-        kept = ranking.columns_of(result, wanted).sort_by("id").take(places)
+        kept = for_each_entry(ranking.columns_of(result, wanted))
         columns |= {name: kept[name] for name in names}
     return pa.table(columns)
 

@@ -33,6 +33,14 @@ def score(result: RowReader, new: Any, points: Any, keep: Any, reading: dict[str
     """Does what `kestrel.score` describes. `reading` has the keywords with which both inputs are opened."""
     ranking.require_scores(result)
     report, metric = result.report, result.report.get("metric", "euclidean")
+    if "queries" in report:
+        raise InputError(
+            f"{result.name} has rows only for its queries; score new points against a job without any"
+        )
+    if "without_file" in report and points is not None:
+        raise InputError(
+            f"{result.name} was run with --without, so only the job knows its points; leave out --points"
+        )
     if report["scores"] == "lof":
         raise InputError(
             f"{result.name} has the score lof; new points can get only the default one, or k-distance"

@@ -153,6 +153,11 @@ def row_schema(report: dict[str, Any]) -> pa.Schema:
     return pa.schema({"id": ids, "neighbors": pa.list_(ids), "distances": pa.list_(pa.float32())})
 
 
+def query_batches(report: dict[str, Any]) -> list[str]:
+    """The batches whose points have rows in the result. Empty if all have."""
+    return list(report.get("query_batches", ()))
+
+
 def kept_names(report: dict[str, Any]) -> list[str]:
     """The columns that were kept from the input."""
     return list(report.get("kept", ()))

@@ -2,17 +2,10 @@
 
 import re
 from collections.abc import Sequence
-from fnmatch import fnmatchcase
 
-from kestrel.core.batch_order import date_of, oldest_first
+from kestrel.core.batch_order import date_of, matching, oldest_first
 from kestrel.errors import InputError
 from kestrel.results.reader import Rankable
-
-
-def matching(batches: Sequence[str], patterns: Sequence[str]) -> list[str]:
-    """Those of `batches` that are among the `patterns`, or match one with a `*`."""
-    exact, starred = set(patterns), [pattern for pattern in patterns if "*" in pattern]
-    return [name for name in batches if name in exact or any(fnmatchcase(name, each) for each in starred)]
 
 
 def stand_ins(later: Rankable, patterns: Sequence[str], earlier: Rankable) -> list[str]:

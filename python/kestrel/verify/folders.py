@@ -272,6 +272,10 @@ def check_folder(
     first_ids = report.get("first_ids", [None])
     has_first_ids = None not in first_ids and len(first_ids) in (1, len(inputs))
     is_numbered = any(isinstance(piece, _RowGroups) and piece.first_id is not None for piece in points)
+    if "query_batches" in report and (is_numbered or report.get("repeats")):
+        raise InputError(
+            f"the job that made {out} numbered its rows, or left out repeats; verify that job itself"
+        )
     if (has_first_ids and not report.get("repeats")) or ("batches" in report and is_numbered):
         points = _numbered_as_batches(inputs, Reading(*columns, True, claims.metric, trusted_order), report)
     if report.get("repeats") and all(isinstance(piece, _RowGroups) for piece in points):
@@ -282,6 +286,11 @@ def check_folder(
         # Each matrix was numbered from 0, and the job saw to it that the longest has the rows of all the others.
         each = (_pieces(local_files([path]), list(columns)) for path in inputs)
         points = max(each, key=lambda pieces: sum(piece.rows for piece in pieces))
+    if "without_file" in report and sum(piece.rows for piece in points) > report["points"]:
+        raise InputError(
+            f"{out} was made with --without, and does not say which rows that left out; "
+            "verify the job itself, or give the input without them"
+        )
     _check_id_types(points + asked, results, bool(report))
     for pieces in (points, asked):
         _refuse_repeated_keys(pieces)

@@ -339,6 +339,44 @@ def check_neighbors_exist(results: Sequence[Piece], points: Sequence[Piece], k: 
     list(in_parallel(read, [piece for piece in results if piece.rows], THREADS))
 
 
+def join_neighbors_to_points(
+    results: Sequence[Piece],
+    points: Sequence[Piece],
+    k: int,
+    spread: Spread,
+    scratch: shuffle.Scratch,
+    memory: int,
+) -> None:
+    """Does `check_neighbors_exist` where the files lie, if the ids of the queries are known to be distinct."""
+    count, rows_max = sum(piece.rows for piece in points), min(SHARE_ROWS, rows_that_fit(memory, k))
+    job = _Job(k, None, 1, count, shuffle.Digit.first(count, memory))
+    asking, telling = (
+        _deal([each for each in side if each.rows], rows_max, scratch) for side in (results, points)
+    )
+    steps = [*spread(_offer_neighbors, asking, job), *spread(_offer_points, telling, job)]
+    replies = shuffle.exchange(scratch, "reply", [[done.offers for done in steps]], job.digit, spread, True)
+    answered = [
+        asking[done.number].after(own, done.handles)
+        for done, own in zip(steps[: len(asking)], replies, strict=False)
+    ]
+    list(spread(_measure, answered, job, np.zeros(0)))
+
+
+@titled("listing the neighbours")
+def _offer_neighbors(share: _Share, job: _Job) -> _Step:
+    ids = _distinct(np.concatenate([_distinct(rows.neighbors) for rows in job.rows(share)]))
+    handles = {"ids": shuffle.save(share.scratch, f"ids-{share.number}", ids)}
+    return _Step(
+        share.number, handles, job.offer(share, "asked", ids, np.full(len(ids), ELSEWHERE, np.float32))
+    )
+
+
+@titled("listing the points")
+def _offer_points(share: _Share, job: _Job) -> _Step:
+    ids = _distinct_ids(share.pieces)
+    return _Step(share.number, {}, job.offer(share, "points", ids, np.zeros(len(ids), np.float32)))
+
+
 def _distinct_ids(pieces: Sequence[Piece]) -> np.ndarray:
     """Their ids in ascending order. Raises `WrongResultError` if one is repeated."""
     ids, start = scratch(sum(piece.rows for piece in pieces), np.uint64), 0

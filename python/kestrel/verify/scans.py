@@ -263,7 +263,7 @@ def summarize_result(piece: Piece, claims: Claims, draw: Draw) -> Summary:
     for rows in result_rows(piece, claims.k, bool(claims.scoring)):
         digest = np.zeros(2, np.uint64)
         for block in rows.in_blocks():
-            _check_form(block, claims.has_queries)
+            _check_form(block, claims)
             if claims.digest:
                 digest += _digest(block)
         drawn = rows.take(draw.below(draw.hashes(rows.ids), draw.sample_share))
@@ -336,9 +336,9 @@ def _digest(rows: Rows) -> np.ndarray:
     return np.frombuffer(hashes, ">u8").reshape(-1, 2).sum(axis=0, dtype=np.uint64)
 
 
-def _check_form(rows: Rows, has_queries: bool) -> None:
+def _check_form(rows: Rows, claims: Claims) -> None:
     with_self = np.sort(
-        rows.neighbors if has_queries else np.column_stack([rows.ids, rows.neighbors]), axis=1
+        rows.neighbors if claims.has_queries else np.column_stack([rows.ids, rows.neighbors]), axis=1
     )
     faults = {
         "lists itself, or a neighbour twice": with_self[:, 1:] == with_self[:, :-1],
@@ -349,6 +349,11 @@ def _check_form(rows: Rows, has_queries: bool) -> None:
         ],
         "has a reason that is neither far nor local": rows.reasons[:, None] < 0,
     }
+    if claims.has_queries and claims.scoring:
+        is_other = (rows.scores != k_distances_of(rows).clip(max=np.finfo(np.float32).max)) | (
+            rows.reasons > 0
+        )
+        faults["has a score that is not its k-distance"] = is_other[:, None]
     for fault, cells in faults.items():
         if cells.any():
             raise WrongResultError(f"the row of id {rows.ids[cells.any(axis=1)][0]} {fault}")

@@ -145,22 +145,19 @@ def test_files_stored_before_racks_were_named_move_and_one_rack_alone_stores_not
         rig.client.run("cards", "second", k=3)
 
 
-def test_a_shard_without_its_repeats_lies_in_two_racks_though_a_holder_is_lost(start_rig):
+def test_the_list_of_the_rows_that_a_job_left_out_lies_in_two_racks_though_a_holder_is_lost(start_rig):
     rig = start_rig(5, 5, "--racks=2", lease_seconds=4)
     rig.arm("repair.before_copy", "always hold")
     for first in range(0, 4000, 500):
         rig.client.ingest("cards", rig.points(503, first))
-    # Every batch but the first repeats three ids, so this node holds a shard that must be stored again.
+    # Every batch but the first repeats three ids, so this node holds a shard that has some.
     assert len(find_files(rig.config.nodes["node1"].dir, "files/batch-*/shard-00000.parquet")) >= 2
     destroy(rig.config, "host1")
     rig.until(lambda: rig.kestrel("jobs", check=False).returncode == 0)
 
-    # The new shards last only as long as the job.
-    rig.arm("task.sample.start")
-    rig.kestrel("run", "cards", "--job=night", "--on-repeat=first", "--detach")
-    rig.caught("task.sample.start")
-    assert len(racks_on_disks(rig.config, "files/job-*/stand-in-*")) == 7
-    assert is_spread(rig.config, "files/job-*/stand-in-*")
+    assert len(rig.client.run("cards", "night", on_repeat="first", without={"id": [7]})) == 4002
+    assert len(racks_on_disks(rig.config, "files/job-*/left-out-*")) == 1
+    assert is_spread(rig.config, "files/job-*/left-out-*")
 
 
 def test_three_copies_outlive_any_two_hosts_and_are_made_up_again(start_rig):

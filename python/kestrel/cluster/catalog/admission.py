@@ -178,6 +178,20 @@ def misfits(dataset: str, live: Sequence[Batch], batch: Batch) -> Iterator[tuple
             yield other, error
 
 
+def require_model(dataset: str, known: Sequence[Batch], model: str | None) -> None:
+    """A new batch must name the dataset's model. One from before it had any may still be adopted."""
+    if model is not None and not (
+        isinstance(model, str) and 0 < len(model.strip()) == len(model) <= 250 and model.isprintable()
+    ):
+        raise InputError(
+            f"{model!r} cannot name a model; use up to 250 printable characters, with no space at either end"
+        )
+    if not model and (named := max((batch.model for batch in known), default="")):
+        raise InputError(
+            f"dataset {dataset} has the model {named}; if that made these vectors, say so with --model"
+        )
+
+
 def _misfit(dataset: str, known: Batch, batch: Batch) -> InputError | None:
     if known.dim != batch.dim:
         return InputError(
@@ -187,6 +201,11 @@ def _misfit(dataset: str, known: Batch, batch: Batch) -> InputError | None:
         return InputError(
             f"dataset {dataset} has the metric {known.metric}, not {batch.metric}; "
             f"give --metric {known.metric}, or ingest another dataset"
+        )
+    if known.model and batch.model and known.model != batch.model:
+        return InputError(
+            f"dataset {dataset} has the model {known.model}, not {batch.model}, and the distances between two models' "
+            "vectors mean nothing; ingest it as another dataset"
         )
     sides = (f"batch {known.name}", known), ("this batch", batch)
     if conflict := sign_conflict((name, each.id_type, each.has_negative_ids) for name, each in sides):

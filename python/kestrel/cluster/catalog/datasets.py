@@ -39,6 +39,8 @@ class Dataset:
     batches: int
     size: int
     metric: str
+    #: The encoder, if any batch names one.
+    model: str | None = None
 
 
 def check_name(kind: str, name: str) -> None:
@@ -64,6 +66,7 @@ def list_datasets(etcd: Etcd) -> list[Dataset]:
             len(group),
             sum(b.size for b in group),
             group[0].metric,
+            max(b.model for b in group) or None,
         )
         for name, group in sorted(grouped.items())
     ]

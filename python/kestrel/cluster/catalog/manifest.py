@@ -121,6 +121,8 @@ class Batch(_Record):
     first_id: int | None = None
     #: True if it is known to be a matrix that was given no ids, so that it has 0, 1, 2 and so on.
     has_default_ids: bool = False
+    #: The encoder that made its vectors, as the user named it. Empty if none was named.
+    model: str = ""
 
     @property
     def generation(self) -> int:
@@ -212,6 +214,10 @@ class Snapshot:
     k: int | None = None
     #: Whether a checksum covers which batches these are. If not, that rests on etcd's revisions.
     is_vouched_for: bool = False
+    #: By its path, the `Omission.bitmap` of each shard that has rows which the job leaves out.
+    left_out: dict[str, str] = field(default_factory=dict)
+    #: The names of the batches that hold the job's queries. Their shards then come last.
+    queries: tuple[str, ...] = ()
 
     @property
     def dim(self) -> int:
@@ -237,6 +243,12 @@ class Snapshot:
     def points(self) -> int:
         """The number of points in all its batches."""
         return sum(batch.points for batch in self.batches)
+
+    @property
+    def query_rows(self) -> int:
+        """How many of those are queries."""
+        queries = set(self.queries)
+        return sum(batch.points for batch in self.batches if batch.name in queries)
 
 
 def oldest_first(recorded: Iterable[Batch]) -> list[Batch]:

@@ -69,6 +69,8 @@ class Job:
     keeps_place: bool = False
     #: The first and the last day whose batches it was given, if they were named.
     days: list[str] | None = None
+    #: Until it commits, the packed values whose rows it leaves out. Its options have their digest.
+    without: str | None = field(default=None, repr=False)
     #: For a replacement, the folder of the result that it is to replace, and whether it has other batches than that.
     #: See `jobs/replacement.py`.
     replaces: str | None = None

@@ -33,12 +33,13 @@ class Shape(NamedTuple):
     lacks_ids: bool
     id_type: str
     has_negative_ids: bool
+    model: str
 
     @classmethod
     def of(cls, batch: Batch) -> "Shape":
         """That of one batch."""
         columns = batch.dim, batch.metric, tuple(sorted(batch.kept.items())), batch.features
-        return cls(*columns, batch.key, batch.lacks_ids, batch.id_type, batch.has_negative_ids)
+        return cls(*columns, batch.key, batch.lacks_ids, batch.id_type, batch.has_negative_ids, batch.model)
 
 
 def one_of_each_shape(batches: Sequence[Batch]) -> list[Batch]:

@@ -15,6 +15,7 @@ from kestrel.cluster.catalog.records import COORDINATOR, FORECASTS, JOBS, LAST_D
 from kestrel.cluster.errors import NoSuchJob, Restored, Unknown
 from kestrel.cluster.etcd import Clause, Delete, Entry, Etcd, Exists, Get, Mirror, Modified, Put, Session
 from kestrel.cluster.jobs import replacement, resumption
+from kestrel.cluster.jobs.query_batches import query_batches
 from kestrel.cluster.jobs.window import EVERY_DAY, Window
 from kestrel.cluster.restore import completeness
 from kestrel.core.options import PRIORITIES, JobOptions
@@ -36,6 +37,7 @@ def submit(
     same_batches: bool = False,
     priority: str | None = None,
     window: Window = EVERY_DAY,
+    without: str | None = None,
 ) -> Job:
     """Queues a new job on the batches acknowledged so far, or a failed one on those it had. If one of those has
     been dropped, that takes `same_batches`. A job that is queued, running or committed is returned as it is.
@@ -81,7 +83,7 @@ def submit(
             folder, revision = catalog.new_folder("job"), old.revision if old else 0
             job = Job(job_id, dataset, asdict(options), folder, submitted=time.time(), revision=revision)
             days = old.days if old and pin else window.days
-            job = replace(job, priority=priority or (old or job).priority, days=days)
+            job = replace(job, priority=priority or (old or job).priority, days=days, without=without)
             writes = queue_writes(etcd, job, after=old)
         offered.add(job.run)
         conditions.append(job.is_unchanged)
@@ -110,6 +112,9 @@ def pinning(
     etcd: Etcd, job: Job, batches: Window | list[str], tries: int, *, is_renewed: bool = False
 ) -> tuple[list[Clause], list[Clause]]:
     """The conditions and the writes that give a job the live batches of a window, or those with these folders."""
+    if isinstance(batches, Window) and (patterns := job.options.get("queries_batch")):
+        names = [batch.name for batch in datasets.list_batches(etcd, job.dataset)]
+        query_batches(job.dataset, list(filter(batches.includes, names)), patterns)
     seen, are_same = datasets.census(etcd, job.dataset, lets_ingests_pass=tries >= _STRICT_TRIES)
     if not isinstance(batches, Window):
         seen["only"] = batches

@@ -37,6 +37,7 @@ _DETAILS = (
     "rounds",
     "batches",
     "batch_folders",
+    "query_batches",
     "batch_digests",
     "first_ids",
     "features",
@@ -96,7 +97,10 @@ def commit_writes(
     """The timeline gives up its shortest spans, since nothing depends on it. If that is not enough, see `etcd/parts.py`."""
     summary = {name: value for name, value in report.items() if name not in _DETAILS}
     record = job.put(
-        state=COMMITTED, spec=job.spec | {"pace": None}, summary=summary | {"plan": outline(report["plan"])}
+        state=COMMITTED,
+        without=None,
+        spec=job.spec | {"pace": None},
+        summary=summary | {"plan": outline(report["plan"])},
     )
     spans = min(len(report["timeline"]), _SPANS_MAX)
     holders = {node for file in files for node in file.nodes}

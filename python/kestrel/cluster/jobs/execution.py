@@ -5,7 +5,6 @@ from __future__ import annotations
 import contextlib
 import json
 import logging
-import threading
 import time
 from collections.abc import Callable
 from dataclasses import replace
@@ -28,6 +27,7 @@ from kestrel.cluster.jobs.early_check import EarlyCheck
 from kestrel.cluster.jobs.input_report import describe_input
 from kestrel.cluster.jobs.kept_copies import secure_kept_columns
 from kestrel.cluster.jobs.progress import Publisher
+from kestrel.cluster.jobs.query_batches import divided, sizes_of
 from kestrel.cluster.jobs.repeated_keys import RepeatedKey, TurnEnded, refuse_repeated_keys
 from kestrel.cluster.redundancy import Redundancy
 from kestrel.cluster.restore import completeness, labels
@@ -43,8 +43,8 @@ from kestrel.runtime.failure_detector import FailureDetector
 from kestrel.runtime.member import Member
 
 if TYPE_CHECKING:
+    from kestrel.cluster.jobs.job_input import JobInput
     from kestrel.cluster.jobs.repeats import Repeats
-    from kestrel.cluster.jobs.stand_ins import WithoutRepeats
 
 log = logging.getLogger(__name__)
 
@@ -52,6 +52,8 @@ log = logging.getLogger(__name__)
 _BARREN_TURNS_MAX = 16
 #: How often a job that stands still asks whether repair has moved its shards.
 _RELOCATE_SECONDS = 2.0
+#: The options that only the coordinator reads.
+_CHOICES_OF_ROWS = "queries_batch", "without"
 
 
 class Execution:
@@ -85,11 +87,11 @@ class Execution:
         is_new = not (is_takeover or is_resumed)
         repeats = partial(self._repeats, snapshot, lambda: is_over(job))
         left_out = None
-        if job.options.get("on_repeat"):
-            from kestrel.cluster.jobs.stand_ins import WithoutRepeats  # It loads Arrow.
+        if any(map(job.options.get, ("on_repeat", *_CHOICES_OF_ROWS))):
+            from kestrel.cluster.jobs.job_input import JobInput  # It loads Arrow.
 
-            left_out = WithoutRepeats(self._context, snapshot, job.folder, lambda: is_over(job))
-            snapshot = left_out.snapshot
+            left_out = JobInput(self._context, snapshot, job, lambda: is_over(job))
+            snapshot = divided(left_out.snapshot, job.options.get("queries_batch"))
         elif is_new:
             try:
                 refuse_repeated_keys(self._context, snapshot, lambda: is_over(job))
@@ -143,9 +145,9 @@ class Execution:
             self._start_again(job, "was begun by another release")
             return
         publisher = Publisher(self._context, job.id, lambda: self._guards(job), earlier, snapshot)
-        relocated_at, departures, lacks_stand_in, plan = 0.0, 0, threading.Event(), None
+        relocated_at, departures, plan = 0.0, 0, None
         early_check = EarlyCheck()
-        if is_new and not job.options.get("on_repeat"):
+        if is_new and not left_out:
             early_check.start(self._context, snapshot)
         with (
             contextlib.closing(driver.steps()) as steps,
@@ -155,7 +157,7 @@ class Execution:
             for _ in steps:
                 driver.ending = driver.ending or early_check.ending
                 awaits_undrained = publisher.is_stalled and self._is_any_undrained(excluded)
-                if is_over(job) or lacks_stand_in.is_set() or awaits_undrained:
+                if is_over(job) or awaits_undrained:
                     driver.has_successor = self._goes_on(job)
                     return
                 publisher.offer(driver)
@@ -166,7 +168,7 @@ class Execution:
                 may_have_moved = publisher.is_stalled or driver.departures > departures
                 if may_have_moved and driver.now() > relocated_at + _RELOCATE_SECONDS:
                     relocated_at, departures = driver.now(), driver.departures
-                    driver.in_background(lambda: self._relocate(job, snapshot, driver, lacks_stand_in))
+                    driver.in_background(lambda: self._relocate(job, snapshot, driver))
                     if (index := publisher.lost_shard) is not None:
                         driver.in_background(partial(self._end_if_gone, snapshot, index, driver))
         if driver.ending["do"] == "commit":
@@ -252,11 +254,10 @@ class Execution:
         members = self._members(excluded)
         room = disk_room.measure(self._context, self._detector.store, members)
         spec = {
-            **options,
+            **{name: value for name, value in options.items() if name not in _CHOICES_OF_ROWS},
             "dim": snapshot.dim,
             "metric": snapshot.metric,
-            "points": snapshot.points,
-            "shards": len(snapshot.shards),
+            **sizes_of(snapshot),
             "worker_disk_bytes": room.available if room else None,
         } | ({"has_negative_ids": True} if snapshot.has_negative_ids else {})
         return sizing.sized_for(spec, members or [self._context.node])
@@ -291,6 +292,7 @@ class Execution:
             "folder": folder,
             "spec": spec,
             "shards": shards,
+            "left_out": snapshot.left_out,
             "first_attempt": revision * ATTEMPTS_PER_TURN,
             "stall_seconds": self._context.config.settings.stall_seconds,
             "plan_only": False,
@@ -324,6 +326,7 @@ class Execution:
             replaces=job.replaces,
             is_afresh=job.is_afresh,
             days=job.days,
+            without=job.without,
             priority=job.priority,
             keeps_place=True,
         )
@@ -331,30 +334,11 @@ class Execution:
         writes += queue_writes(self._etcd, fresh, after=job)
         self._etcd.txn(self._guards(job), writes)
 
-    def _relocate(
-        self, job: Job, snapshot: Snapshot, driver: Driver, lacks_stand_in: threading.Event
-    ) -> None:
-        """Repair may have copied a shard that the schedule cannot read to a node where it can.
-
-        Nothing repairs the stand-in for a shard with repeats. If one is lost this turn ends, and the next stores it again.
-        """
+    def _relocate(self, job: Job, snapshot: Snapshot, driver: Driver) -> None:
+        """Repair may have copied a shard that the schedule cannot read to a node where it can."""
         shards = [*snapshot.shards, *self._snapshot(job.dataset, job.id).shards]
         nodes = {shard.file.path(shard.folder): shard.file.nodes for shard in shards}
         driver.tell("shards-located", [nodes[shard.file.path(shard.folder)] for shard in snapshot.shards])
-        members, store = (
-            membership.members(self._etcd),
-            self._detector.store.impatient(timeout=_RELOCATE_SECONDS),
-        )
-
-        def holds(member: Member, file: DurableFile) -> bool:
-            try:
-                return not store.confirm(member.peer, [(file.path(job.folder), file.checksum)])
-            except _native.StoreError:
-                return False
-
-        for file in (shard.file for shard in snapshot.shards if shard.folder == job.folder):
-            if not any(holds(member, file) for member in membership.present(file.nodes, members)):
-                return lacks_stand_in.set()
 
     def _end_if_gone(self, snapshot: Snapshot, index: int, driver: Driver) -> None:
         if lost_input.is_gone(self._etcd, self._detector.store, snapshot.shards[index]):
@@ -366,7 +350,7 @@ class Execution:
         job: Job,
         snapshot: Snapshot,
         driver: Driver,
-        left_out: WithoutRepeats | None,
+        left_out: JobInput | None,
         is_over: Callable[[], bool],
     ) -> None:
         """The one step that makes a result exist. The schedule has confirmed each file on enough live hosts and racks.
@@ -397,7 +381,8 @@ class Execution:
             snapshot, repeats
         )
         owner, given_up = replacement.succession(owner, job, report["digest"]) if job.replaces else (job, [])
-        result = Result(owner.id, job.dataset, job.folder, snapshot.points, job.spec["k"], snapshot.revision)
+        rows = snapshot.query_rows or snapshot.points
+        result = Result(owner.id, job.dataset, job.folder, rows, job.spec["k"], snapshot.revision)
         writes = given_up + commit_writes(
             owner, result, files, report, request_bytes_max(self._context.config)
         )
@@ -429,6 +414,7 @@ class Execution:
         """The job's spec and plan, or None if `is_over` first."""
         _check_options(request.value["options"])
         snapshot, excluded = self._snapshot(request.value["dataset"]), self._excluded()
+        snapshot = divided(snapshot, request.value["options"].get("queries_batch"))
         spec = self._spec(snapshot, request.value["options"], excluded) | {"explain": True}
         # A folder for this turn alone, since an earlier one may have seen other batches.
         folder = catalog.new_folder("plan")
@@ -455,7 +441,7 @@ def _check_question(job: Job, snapshot: Snapshot) -> None:
     """Damage to the job's record could have it answer for another k or another metric, and nothing would object."""
     k, spec = job.options["k"], job.spec
     is_other_spec = spec and (spec.get("k"), spec.get("metric", "euclidean")) != (k, snapshot.metric)
-    if is_other_spec or snapshot.k not in (None, k):
+    if is_other_spec or snapshot.k not in (None, k) or bool(job.without) != bool(job.options.get("without")):
         raise catalog.damaged_pin(job.id)
 
 

@@ -6,14 +6,18 @@ from kestrel.cluster.catalog.manifest import Snapshot, short_digest
 
 
 def describe_input(snapshot: Snapshot, left_out: dict[str, Any]) -> dict[str, Any]:
-    """The report's fields. `left_out` are those on the rows that were repeats."""
+    """The report's fields. `left_out` are those on the rows that the job did without."""
     batches = snapshot.batches
     fields: dict[str, Any] = {
         "dataset": snapshot.dataset,
         "batches": [batch.name for batch in batches],
         "batch_folders": [batch.folder for batch in batches],
-        "kept": _kept_types(snapshot),
+        "kept": kept_types(snapshot),
     }
+    if snapshot.queries:
+        fields["query_batches"] = list(snapshot.queries)
+    if model := max(batch.model for batch in batches):
+        fields["model"] = model
     if left_out:
         # By these, a reader of the feeds can tell in which order they counted.
         fields |= left_out | {"batch_digests": [short_digest(batch.digest) for batch in batches]}
@@ -26,12 +30,14 @@ def describe_input(snapshot: Snapshot, left_out: dict[str, Any]) -> dict[str, An
     if fields["kept"] and (known := [batch.key for batch in batches if batch.key is not None]):
         fields["key"] = max(known) or None
     # The digest of a batch with integer ids is a sum over its rows.
-    if not left_out and all(batch.key == "" and not batch.keyed_digest for batch in batches):
+    if not (left_out or snapshot.queries) and all(
+        batch.key == "" and not batch.keyed_digest for batch in batches
+    ):
         fields["points_digest"] = f"{sum(int(batch.digest, 16) for batch in batches) % 2**128:032x}"
     return fields
 
 
-def _kept_types(snapshot: Snapshot) -> dict[str, str]:
+def kept_types(snapshot: Snapshot) -> dict[str, str]:
     """The type in which readers give each kept column, in the order of the first batch."""
     types = (first := snapshot.batches[0]).kept
     if any(batch.kept != types for batch in snapshot.batches):

@@ -44,6 +44,8 @@ class Request:
     afresh: bool = False
     priority: str | None = None
     window: Window = EVERY_DAY
+    #: The values for which `options.without` stands. See `jobs/without.py`.
+    without: str | None = None
 
     def __post_init__(self) -> None:
         datasets.check_name("job", self.job_id)
@@ -102,6 +104,7 @@ class _Attempt:
             same_batches=request.same_batches or request.afresh,
             priority=request.priority,
             window=request.window,
+            without=request.without,
         )
 
     def _check_same_days(self) -> None:
@@ -118,7 +121,8 @@ class _Attempt:
             return self._give_up(again)
         if live := self._batches_wanted(job):
             report = catalog.committed(etcd, job.id)[1]
-            if self._in_window(zip(report["batches"], report["batch_folders"], strict=True)) != live:
+            own = self._in_window(zip(report["batches"], report["batch_folders"], strict=True))
+            if (own, job.options.get("without")) != (live, request.options.without):
                 if again and not (again.is_afresh and self._can_go_on(again, live)):
                     return self._give_up(again)
                 return self._go_on_with(again) if again else self._queue(job)
@@ -165,6 +169,8 @@ class _Attempt:
     def _can_go_on(self, job: Job, live: set[str]) -> bool:
         """Whether a job that has not committed has these batches, and is running or can be resumed."""
         is_same = not client.differences(job, self._request.dataset, self._request.options)
+        if job.options.get("without") != self._request.options.without:
+            return False
         if not job.is_active and not (is_same and resumption.is_possible(self._etcd, job)):
             return False
         own = catalog.snapshot(self._etcd, job.dataset, job.id).batches
@@ -224,6 +230,7 @@ class _Attempt:
             replaces=job.folder,
             is_afresh=not remakes_from,
             days=job.days if remakes_from else request.window.days,
+            without=request.without,
         )
         conditions, pin = client.pinning(self._etcd, again, remakes_from or request.window, self._tries)
         return self._write([*client.queue_writes(self._etcd, again, after=None), *pin], conditions)

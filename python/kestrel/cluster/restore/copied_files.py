@@ -60,6 +60,7 @@ def ingest_options(batch: Batch) -> str:
         "keep": ",".join(name for name in batch.kept_order or batch.kept if name != batch.key),
         "first-id": str(first_row_number(batch.digest)) if batch.lacks_ids else "",
         "metric": batch.metric if batch.metric != "euclidean" else "",
+        "model": batch.model,
     }
     return shlex.join(f"--{name}={value}" for name, value in options.items() if value)
 

@@ -31,6 +31,7 @@ class Feed(NamedTuple):
     keep: Sequence[str]
     rejects: feeds.Rejects | None
     first_id: int | None = None
+    model: str | None = None
 
     @contextlib.contextmanager
     def opened(self, paths: Paths, keep: Sequence[str]) -> Iterator[Source]:
@@ -99,6 +100,7 @@ def unchanged_batch(config: Config, etcd: Etcd, feed: Feed) -> Acknowledgement |
     if (
         not batch
         or batch.lacks_ids
+        or batch.model not in ("", feed.model)
         or not batch.feed_stamp
         or batch.feed_stamp != feed.stamp()
         or was_removed(etcd, batch.folder)

@@ -69,6 +69,7 @@ def ingest(
     feed_stamp: str = "",
     by_position: bool = False,
     first_id: int | None = None,
+    model: str | None = None,
 ) -> Acknowledgement:
     """Returns once every point is fsynced on two hosts and the batch is recorded. Safe to repeat.
 
@@ -87,10 +88,11 @@ def ingest(
         for _ in range(_ATTEMPTS):
             if not offer:
                 live, orphans = _neighbours(etcd, dataset, source)
+                admission.require_model(dataset, live + orphans, model)
                 matched = _in_known_types(
                     dataset, live + orphans, _matched(etcd, dataset, live + orphans, source, first_id)
                 )
-                for _, error in admission.misfits(dataset, live, _outline(matched)):
+                for _, error in admission.misfits(dataset, live, _outline(matched, model)):
                     raise error
             with Session(etcd, _LEASE_SECONDS) as session:
                 upload = Upload(config, session, dataset, matched.points)
@@ -98,7 +100,7 @@ def ingest(
                     # Announced before the slow validation, so that slices sent together learn of each other.
                     upload.announce()
                     offer = offer or _validated(
-                        dataset, matched, stack, name, feed_stamp, by_position, first_id
+                        dataset, matched, stack, name, feed_stamp, by_position, first_id, model
                     )
                     for _, error in admission.unconfirmed_order(
                         dataset, [] if live else orphans, offer.candidate
@@ -171,7 +173,7 @@ def _in_known_types(dataset: str, batches: list[Batch], source: Source) -> Sourc
     return source._replace(kept=KeptColumns(schema, kept.key, lambda: map(cast, kept.pieces())))
 
 
-def _outline(source: Source) -> Batch:
+def _outline(source: Source, model: str | None = None) -> Batch:
     """As much of the input's record as is known before a row is read."""
     points, types = source.points, {}
     if source.kept:
@@ -195,6 +197,7 @@ def _outline(source: Source) -> Batch:
         key=key,
         features=source.features,
         has_negative_ids=points.has_negative_ids,
+        model=model or "",
     )
 
 
@@ -206,6 +209,7 @@ def _validated(
     feed_stamp: str = "",
     by_position: bool = False,
     first_id: int | None = None,
+    model: str | None = None,
 ) -> _Offer:
     if not 0 <= (first := first_id or source.first_id) <= 2**64 - source.points.rows:
         raise InputError(f"--first-id is {first}, but every row's id must be from 0 to 2^64 - 1")
@@ -217,7 +221,7 @@ def _validated(
     kept = stack.enter_context(kept_files.spooled(source.kept, id_offset))
     identity.refuse_null_keys(kept)
     batch = replace(
-        _outline(source),
+        _outline(source, model),
         name=name or datasets.default_name(digest),
         digest=digest,
         keyed_digest=kept_files.keyed_digest(source.points, kept),

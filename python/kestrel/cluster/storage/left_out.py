@@ -1,7 +1,8 @@
-"""The rows of its batches that a job left out as repeats.
+"""The rows of its batches that a job left out, as repeats or for `--without`.
 
-Its report lists the first `LISTED_MAX`. If there are more, a file of the result has them all, as a compressed bitmap for
-each file of a batch that has any. See journal/designs/any-number-of-repeats.md.
+Its report lists the first `LISTED_MAX` repeats. If there are more, a file of the result has them all, as a compressed bitmap for
+each file of a batch that has any. See journal/designs/any-number-of-repeats.md. A second such file has all the rows left
+out of each file that `--without` touched.
 """
 
 import base64
@@ -50,8 +51,13 @@ Omissions = Mapping[str, Mapping[str, Omission]]
 
 
 def encode(omissions: Omissions) -> bytes:
-    """The file that the report names as `repeats_file`."""
+    """The file that the report names as `repeats_file` or `without_file`."""
     return json.dumps(omissions, sort_keys=True).encode()
+
+
+def _decode(data: bytes) -> dict[tuple[str, str], Omission]:
+    batches = json.loads(data).items()
+    return {(batch, file): Omission(*fields) for batch, files in batches for file, fields in files.items()}
 
 
 class LeftOut:
@@ -61,9 +67,9 @@ class LeftOut:
         """`fetch` reads the result's file of that name."""
         self._of_files: dict[tuple[str, str], Omission] = {}
         self._ids: dict[str, list[int]] = defaultdict(list)
+        self._listed = _decode(fetch(name)) if (name := report.get("without_file")) else {}
         if name := report.get("repeats_file"):
-            for batch, files in json.loads(fetch(name)).items():
-                self._of_files |= {(batch, file): Omission(*fields) for file, fields in files.items()}
+            self._of_files = _decode(fetch(name))
             return
         for note in report.get("repeats", ()):
             self._of_files[note["batch"], note["shard"]] = Omission(len(note["ids"]), note["ids"])
@@ -71,19 +77,21 @@ class LeftOut:
 
     def of(self, batch: str, file: DurableFile) -> Omission | None:
         """None if the job has every row of this file of that batch."""
+        if omission := self._listed.get((batch, file.name)):
+            return omission
         if not is_shard(file) and batch in self._ids:
             return Omission(0, self._ids[batch])
         return self._of_files.get((batch, file.name))
 
-    def counts(self) -> Counter[str]:
+    def counts(self, *, only_repeats: bool = True) -> Counter[str]:
         """How many rows of each batch they are."""
         counts = Counter[str]()
-        for (batch, file), omission in self._of_files.items():
+        for (batch, file), omission in (self._of_files | ({} if only_repeats else self._listed)).items():
             counts[batch] += omission.rows * is_shard(DurableFile(file, 0, "", 0, ()))
         return counts
 
     def digests(self) -> dict[str, str]:
-        """For each batch that has any. Two jobs with the same digest for a batch left out the same rows of it."""
+        """For each batch that has repeats. Two jobs with the same digest for a batch found the same rows of it repeated."""
         files = defaultdict(list)
         for (batch, file), omission in sorted(self._of_files.items()):
             files[batch].append((file, omission))

@@ -23,6 +23,7 @@ from kestrel.results.reader import (
     Scores,
     first_neighbors_in,
     member_runs,
+    query_batches,
     row_schema,
     scores_of,
 )
@@ -106,9 +107,9 @@ class StoredRows(RowReader):
         """`id` and all kept columns, for the rows of these of its files."""
         names = list(self.report["kept"])
         if len(files) == self.part_count:
-            return self.kept(names)
+            return self.kept(names, query_batches(self.report))
         ids = IdSet(np.concatenate(list(self.ids(files))))
-        pieces = self.kept(names, among=Among("id", ids.ids))
+        pieces = self.kept(names, query_batches(self.report), Among("id", ids.ids))
         return (piece.take(ids.find(piece["id"].to_numpy())[0]) for piece in pieces)
 
     def rows_at(self, part: int, positions: np.ndarray) -> pa.Table:

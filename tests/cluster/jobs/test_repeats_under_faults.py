@@ -23,10 +23,6 @@ def check_that_it_commits(rig) -> None:
     assert rig.client.result("night").report["digest"] == expected.report["digest"]
 
 
-def stand_ins(rig, node: str) -> list:
-    return find_files(rig.path(node), "job-*/stand-in-*")
-
-
 def test_it_does_not_wait_for_a_dead_holder_of_the_shard(start_rig):
     rig = start_rig(3)
     folder = ingest_with_a_repeat(rig)
@@ -37,29 +33,13 @@ def test_it_does_not_wait_for_a_dead_holder_of_the_shard(start_rig):
     check_that_it_commits(rig)
 
 
-def test_stand_ins_are_made_again_if_they_are_lost(start_rig):
-    """Nothing repairs them, so two disks that fail one after the other can take both copies."""
-    rig = start_rig(4, stall_seconds=15)
+def test_a_new_coordinator_leaves_out_the_same_rows_and_no_shard_is_copied(start_rig):
+    rig = start_rig(4)
     ingest_with_a_repeat(rig)
-    held = rig.arm("task.sample.start", "always hold")
+    held = rig.arm("task.route.start", "always hold")
     submit(rig)
-    rig.until(lambda: records.find(rig.etcd, "night").state == records.RUNNING)
-    copies = [path for node in rig.config.nodes for path in stand_ins(rig, node)]
-    assert len(copies) == 2
-    for path in copies:
-        path.unlink()
-    held.unlink()
-    check_that_it_commits(rig)
-
-
-def test_a_drained_node_is_given_no_stand_in(start_rig):
-    rig = start_rig(4, repair_after_seconds=600)
-    rig.kestrel("drain", "node0")
-    folder = ingest_with_a_repeat(rig)
-    rig.kill(rig.listed(folder)[min(rig.listed(folder))][0])
-    held = rig.arm("task.sample.start", "always hold")
-    submit(rig)
-    rig.until(lambda: records.find(rig.etcd, "night").state == records.RUNNING)
-    assert not stand_ins(rig, "node0")
+    rig.until(lambda: rig.client.jobs()[0]["round"] == 1)
+    assert not [path for node in rig.config.nodes for path in find_files(rig.path(node), "job-*/*.parquet")]
+    rig.kill(rig.client.jobs()[0]["coordinator"])
     held.unlink()
     check_that_it_commits(rig)
