@@ -1,4 +1,4 @@
-"""Finds every row whose id or key an earlier batch has, however many they are. `stand_ins` leaves them out."""
+"""Finds every row whose id or key an earlier batch has, however many they are. `job_input` leaves them out."""
 
 import itertools
 from collections import defaultdict

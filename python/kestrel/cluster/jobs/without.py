@@ -108,7 +108,9 @@ class Listed:
         found = self._scan(
             batch, files, np.unique(np.concatenate(runs)), lambda ids: {"find": [key("id"), ids]}
         )
-        return [(batch, file, np.frombuffer(memoryview(answer[0]), np.uint32)) for file, answer in found if answer]
+        return [
+            (batch, file, np.frombuffer(memoryview(answer[0]), np.uint32)) for file, answer in found if answer
+        ]
 
     def _pieces(self, batch: Batch, name: str) -> Iterator[pa.Table]:
         """`id` and the column, for some of the batch's rows, among which are all that have one of its values."""

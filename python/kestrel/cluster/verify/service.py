@@ -215,7 +215,9 @@ def _check_links(context: Context, job: str, spread: Callable) -> None:
         folder = catalog.new_folder(_PURPOSE)
         context.etcd.txn(then=catalog.open_folder(folder, lease=context.session.id), idempotent=True)
         try:
-            return check_job_links(context.etcd, job, spread, StoredScratch(folder), memory, SHARE_ROWS)
+            return check_job_links(
+                context.config, context.etcd, job, spread, StoredScratch(folder), memory, SHARE_ROWS
+            )
         except ScratchLost:
             if not attempts_left:
                 raise
