@@ -1,17 +1,15 @@
 #!/usr/bin/env python3
-"""The nightly script, as the manual prints it, on a cluster whose hosts get notice in turn and lose their disks.
+"""`kestrel night` on a cluster whose hosts get notice in turn and lose their disks.
 
     .venv/bin/python bench/night.py WORK_DIR --points 30e6 --nodes 30 --racks 6 --preempt 9 19 29
 
-It takes the manual from the working folder, so the same file can time any checkout. It then runs the day again, which
-must list the same cards. The last line of the output is the first run's time, in seconds.
+It then runs the day again, which must leave the same cards.
+The last line of the output is the first run's time, in seconds.
 """
 
 import argparse
 import datetime
 import hashlib
-import os
-import re
 import shutil
 import subprocess
 import sys
@@ -27,7 +25,7 @@ CARDS = 1_000_003
 
 
 def make_feed(folder: Path, points: float) -> None:
-    """Ledger's points, with the columns that the script keeps."""
+    """Ledger's points, with the columns that the night keeps."""
     subprocess.run([sys.executable, "-m", "kestrel.datasets.ledger", str(points), folder], check=True)
     for path in folder.glob("*.parquet"):
         table = pq.read_table(path, columns=["id", "vector"])
@@ -35,33 +33,33 @@ def make_feed(folder: Path, points: float) -> None:
         pq.write_table(table.append_column("card_id", [cards]).append_column("amount", [cards / 100]), path)
 
 
-def write_script(work: Path, cluster: Cluster) -> Path:
-    """Only its folders are moved."""
-    text = Path("docs/nightly.md").read_text().split("```sh\n")[1].split("```")[0]
-    text = re.sub(r"/(feeds|reports|backups)\b", rf"{work}/\1", text)
-    (script := work / "nightly.sh").write_text(text.replace("/etc/kestrel", str(cluster.folder)))
-    script.chmod(0o755)
-    (cluster.folder / "frozen.csv").touch()
-    return script
+def write_config(work: Path, cluster: Cluster) -> Path:
+    """Its folders lie beside it."""
+    keys = {name: name for name in ("feeds", "reports", "backups")}
+    keys |= {"dataset": "cards", "by": "card_id", "cluster": str(cluster.folder)}
+    lines = [f'{name} = "{value}"' for name, value in keys.items()]
+    (path := work / "night.toml").write_text("\n".join([*lines, 'keep = ["card_id", "amount"]']))
+    return path
 
 
 def night(work: Path, cluster: Cluster, day: str, options: argparse.Namespace) -> float:
-    command, status = [str(write_script(work, cluster)), day], cluster.status()
-    env = os.environ | {"PATH": f"{KESTREL.parent}:{os.environ['PATH']}"}
+    command = [str(KESTREL), "night", day, "--config", str(write_config(work, cluster))]
+    status, client = cluster.status(), kestrel.connect(cluster.folder)
     started = time.monotonic()
-    script = subprocess.Popen(command, env=env, stdout=subprocess.DEVNULL, stderr=subprocess.PIPE, text=True)
-    next(line for line in script.stderr or () if re.match(r"round \d .* done", line))
+    script = subprocess.Popen(command, stdout=subprocess.DEVNULL, text=True)
+    while script.poll() is None and not any(job["round"] for job in client.jobs()):
+        time.sleep(0.2)
     taken = preempt(options.preempt, options.every, script, status)
     if script.wait():
-        sys.exit(f"the script exited with {script.returncode}")
+        sys.exit(f"the night exited with {script.returncode}")
     seconds = time.monotonic() - started
 
     cards, report = (
         (work / f"reports/{day}.csv").read_bytes(),
-        kestrel.connect(cluster.folder).result(day).report,
+        client.result(day).report,
     )
     started = time.monotonic()
-    subprocess.run(command, env=env, stdout=subprocess.DEVNULL, check=True)
+    subprocess.run(command, stdout=subprocess.DEVNULL, check=True)
     if (work / f"reports/{day}.csv").read_bytes() != cards:
         sys.exit("the rerun listed other cards")
     print(

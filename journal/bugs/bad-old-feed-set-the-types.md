@@ -8,6 +8,6 @@
 
 **Fix.** The day's own feed goes first.
 
-**Test.** `test_a_bad_old_feed_does_not_set_the_types_of_a_new_dataset` in `tests/cluster/test_nightly.py`.
+**Test.** `test_a_bad_old_feed_does_not_set_the_types_of_a_new_dataset` in `tests/cluster/night/test_nightly.py`.
 
 **Cost.** If the odd feed is that of the very first night, the older ones are refused. The night then lists its day against that day alone, and exits with 3. [That was mended later](first-nights-feed-set-the-types.md).

@@ -10,6 +10,6 @@
 
 **What did not work.** Marking what the script itself had changed, which was the first fix. An independent check broke the second twice. A night that was killed just after its list left no note. And mending an older feed uncovered rows of a later day that had been left out as its repeats. So the note is begun before the list, and counts those rows, which `batches --job` gives. A count that falls by expiry alone lists nothing, since those rows were listed under their first day. A third check found that a rerun of the mended day forgot the dropped batch before any later night had seen it gone.
 
-**Test.** `tests/cluster/test_nightly.py`.
+**Test.** `tests/cluster/night/test_nightly.py`.
 
 **Cost.** A list that an earlier script made is taken to cover the batches that are there at the first night.

@@ -50,7 +50,7 @@ tests are in `crates/scheduler/tests/simulation`.
 | **A job committed with one copy of a file, or none.** | Nothing checked that its holders were still the same: [confirmed-holders.md](../designs/confirmed-holders.md). | `tests/cluster/storage/test_holders.py`, and the promise check's replaced disks |
 | **New tokens revoked nothing**, and 64 idle sockets locked readers out. | [credentials.md](../designs/credentials.md) | `tests/cluster/host/test_security.py` |
 | One unknown field in a record crashed `status` and stalled jobs. | Records were passed whole to their constructors. | `tests/cluster/catalog/test_upgrade.py` |
-| The nightly script kept for ever the batch and the job that a failed night should have removed. | It named one date, where it now lists them. | `tests/cluster/test_nightly.py`, which runs the script from the document |
+| The nightly script kept for ever the batch and the job that a failed night should have removed. | It named one date, where it now lists them. | `tests/cluster/night/test_nightly.py`, which runs the script from the document |
 | A job submitted during the drop of its dataset's last batch failed for good. | It pinned an empty dataset. The submission now compares the dataset's key. | `test_a_submission_that_loses_a_race_with_the_last_drop_leaves_its_id_free` |
 | **One lost disk could destroy the catalog** of five hosts. | Members moved by themselves, and empty hosts founded etcd again: [etcd-members.md](../designs/etcd-members.md). The promise check had too few hosts. | `test_former_members_and_an_empty_disk_wait_for_the_real_catalog`, and `exodus` |
 | **A restore of etcd deleted newer batches and results**, and left running hosts without workers. | [backup.md](../designs/backup.md). The promise check never set more than one disk back. | `tests/cluster/restore/test_backup.py`, and `restore` |

@@ -10,6 +10,6 @@
 file before the ingest, so a failure in between loses nothing. The files' times would not do, since a late part may arrive between the
 ingest and the list. Nor would what `ingest` prints, which is "already has" on a retry.
 
-**Test.** `test_a_missed_day_is_listed_and_no_wrong_or_repeated_day_changes_anything` in `tests/cluster/test_nightly.py`.
+**Test.** `test_a_missed_day_is_listed_and_no_wrong_or_repeated_day_changes_anything` in `tests/cluster/night/test_nightly.py`.
 
 **Cost.** One more `outliers` for each such day. The lists must stay in `/reports` for 30 days.

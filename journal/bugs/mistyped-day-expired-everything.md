@@ -10,7 +10,7 @@ delete another dataset's job that had just taken an old one's id. And where summ
 **Fix.** The script refuses a wrong day before it changes anything, and counts days in UTC. `expire` refuses to drop every dated batch
 without `--allow-empty`, and deletes only the very job that it judged. See [the design](../designs/a-nights-days.md).
 
-**Test.** `test_a_missed_day_is_listed_and_no_wrong_or_repeated_day_changes_anything` in `tests/cluster/test_nightly.py`, with the test after it;
+**Test.** `test_a_missed_day_is_listed_and_no_wrong_or_repeated_day_changes_anything` in `tests/cluster/night/test_nightly.py`, with the test after it;
 `test_expire_deletes_no_job_that_has_taken_an_old_ones_id_and_empties_no_dataset_unasked` in `tests/cluster/jobs/test_afresh.py`.
 
 **Cost.** A night without a feed no longer expires anything.

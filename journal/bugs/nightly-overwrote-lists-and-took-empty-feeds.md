@@ -17,4 +17,4 @@ It counts again after the job: at first it did not, and yesterday's feed with te
   and the script's trial of a new dataset's types would take each empty feed for one that disagrees.
 - A flag on the command line as the allowance: a later night that catches up must know of it too.
 
-**Test.** `test_a_list_is_never_overwritten` and `test_an_empty_or_short_feed_fails_each_night_until_it_is_allowed`, in `tests/cluster/test_nightly.py`.
+**Test.** `test_a_list_is_never_overwritten` and `test_an_empty_or_short_feed_fails_each_night_until_it_is_allowed`, in `tests/cluster/night/test_nightly.py`.

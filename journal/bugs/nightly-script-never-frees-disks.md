@@ -7,4 +7,4 @@
 **Fix.** It deletes and drops first, and retries on exit 9 while the nodes free their disks. It then ingests each feed of the last 30 days
 that is not yet a batch.
 
-**Test.** `tests/cluster/test_nightly.py`, which runs the script as it is printed.
+**Test.** `tests/cluster/night/test_nightly.py`, which runs the script as it is printed.

@@ -8,6 +8,6 @@
 
 **Fix.** Feeds go oldest first. In [a new dataset's trial](first-nights-feed-set-the-types.md), a feed that was refused as a replay is never tried as its founder.
 
-**Test.** `test_a_replay_never_takes_the_place_of_the_older_feed` in `tests/cluster/test_nightly.py`.
+**Test.** `test_a_replay_never_takes_the_place_of_the_older_feed` in `tests/cluster/night/test_nightly.py`.
 
 **Cost.** Missed feeds take room on the disks before the day's does.

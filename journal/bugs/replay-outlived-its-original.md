@@ -10,6 +10,6 @@
 
 **What did not work.** At first the note had a sum of the feed's files. The next check added `_SUCCESS`, or exported the same rows again, and the replay was listed. To keep the digests of all expired batches would refuse a feed that was first ingested under a mistyped year.
 
-**Test.** `test_a_replay_stays_refused_once_its_original_has_expired` in `tests/cluster/test_nightly.py`.
+**Test.** `test_a_replay_stays_refused_once_its_original_has_expired` in `tests/cluster/night/test_nightly.py`.
 
 **Cost.** After its original has expired, such a feed is ingested and dropped each night, and another user's job that starts in between reads it. What `ingest` prints on standard error appears when it ends. A replay that first arrives after its original has expired is taken, since nothing is left to compare it with.

@@ -10,7 +10,7 @@
 A second check found two gaps in the first fix. Tomorrow's night was allowed, but did not count as the latest. And a plain `run` passed
 over other days for the same id. The job's record now has its `days`, and others exit with 4.
 
-**Test.** `test_a_missed_day_is_listed_and_no_wrong_or_repeated_day_changes_anything` in `tests/cluster/test_nightly.py`;
+**Test.** `test_a_missed_day_is_listed_and_no_wrong_or_repeated_day_changes_anything` in `tests/cluster/night/test_nightly.py`;
 `test_a_job_of_some_days_outlasts_later_days_and_the_expiry_of_its_oldest` in `tests/cluster/jobs/test_afresh.py`.
 
 **Cost.** A job that leaves some batches out names the others in its pin. A day whose job has expired cannot be run again by the script.

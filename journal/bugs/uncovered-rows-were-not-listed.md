@@ -10,6 +10,6 @@
 
 **What did not work.** Asking earlier jobs what they searched, with no notes, was ruled out on paper. Jobs last 7 days and lists 30, a rerun replaces its job, and a job that has committed does not show that its lists were written.
 
-**Test.** `test_rows_that_a_mended_batch_uncovers_are_listed_though_it_hides_as_many` in `tests/cluster/test_nightly.py`.
+**Test.** `test_rows_that_a_mended_batch_uncovers_are_listed_though_it_hides_as_many` in `tests/cluster/night/test_nightly.py`.
 
 **Cost.** A day gets a late list too if a mend only hides more of its rows. After an upgrade, the first mend lists all later days of the old script again, since their repeats are unknown. A note takes about 80 bytes for each batch of the window.

@@ -19,6 +19,7 @@ _HOMES = {
     "groups": "kestrel.results.folder",
     "knn": "kestrel.api.knn",
     "knn_on_ray": "kestrel.api.ray",
+    "night": "kestrel.nightly.run",
     "outliers": "kestrel.results.folder",
     "score": "kestrel.results.folder",
 }

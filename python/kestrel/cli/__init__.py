@@ -25,6 +25,7 @@ COMMANDS = [
     "results",
     "outliers",
     "report",
+    "night",
     "cluster",
     "status",
     "catalog",
@@ -52,6 +53,7 @@ EXAMPLES = {
     "ingest": ["cards monday/ --batch monday", "texts embeddings.parquet --metric cosine"],
     "plan": ["cards --k 20"],
     "run": ["cards --job night-1 --scores"],
+    "night": ["--config /etc/kestrel/night.toml", "2027-01-08 --config night.toml"],
     "export": ["night-1 found"],
 }
 

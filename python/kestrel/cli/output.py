@@ -19,7 +19,6 @@ if TYPE_CHECKING:
     import pyarrow as pa
 
 _NEIGHBOURS_SHOWN = 3
-_ROWS_AT_ONCE = 1 << 16
 
 
 def add_options(parser: argparse.ArgumentParser) -> None:
@@ -76,28 +75,10 @@ def _default_format(output: str | None) -> str:
 
 
 def _print_csv(found: pa.Table) -> None:
-    import pyarrow as pa
+    from kestrel.core.csv_lines import csv_lines
 
-    from kestrel.core.text import as_cell, texts
-
-    def cells(rows: pa.Table, name: str) -> list[str]:
-        if name == "neighbors":
-            return [" ".join(map(str, ids)) for ids in rows[name].to_pylist()]
-        # A negative duration begins with a sign, but is nobody's own text.
-        cell = str if pa.types.is_temporal(rows[name].type) else as_cell
-        return [_csv_field(cell(text)) for text in texts(rows[name])]
-
-    names = [name for name in found.column_names if name != "distances"]
-    print(",".join(_csv_field(as_cell(name)) for name in names))
-    for start in range(0, len(found), _ROWS_AT_ONCE):
-        columns = [cells(found.slice(start, _ROWS_AT_ONCE), name) for name in names]
-        print("\n".join(map(",".join, zip(*columns, strict=True))))
-
-
-def _csv_field(text: str) -> str:
-    """Quotes whatever any reader might take for the end of a row. The `csv` module may leave a carriage return bare."""
-    is_plain = text.isprintable() and "," not in text and '"' not in text
-    return text if is_plain else '"' + text.replace('"', '""') + '"'
+    for lines in csv_lines(found):
+        print(lines)
 
 
 def _print_parquet(found: pa.Table) -> None:

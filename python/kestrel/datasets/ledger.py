@@ -42,9 +42,9 @@ class Ledger(Generator):
         self._codes = [gauss(random, spread, count, FIELD_WIDTH) for count, spread in FIELDS.values()]
         widths = [self._merchants.shape[1] + len(FIELDS) * FIELD_WIDTH, HIDDEN_WIDTH, HIDDEN_WIDTH, DIM]
         self._layers = [gauss(random, a**-0.5, a, b) for a, b in itertools.pairwise(widths)]
-        self._bot_inputs = self._inputs(random, 1)
+        self._bot_inputs = self.inputs(random, 1)
 
-    def _inputs(self, random, rows: int) -> np.ndarray:
+    def inputs(self, random, rows: int) -> np.ndarray:
         """The table that the network embeds: the categorical fields, the merchant, and last what varies freely."""
         merchants = popular(random, MERCHANTS, rows)
         is_abroad = random.random(rows) < ABROAD_SHARE
@@ -58,17 +58,21 @@ class Ledger(Generator):
         return inputs
 
     def _transactions(self, random, rows: int) -> tuple[np.ndarray, np.ndarray]:
-        inputs, luck = self._inputs(random, rows), random.random(rows)
+        inputs, luck = self.inputs(random, rows), random.random(rows)
         is_bot, is_fraud = luck < BOT_SHARE, luck > 1 - FRAUD_SHARE
         inputs[is_bot] = self._bot_inputs
         inputs[is_bot, -2:] += gauss(random, 2e-3, is_bot.sum(), 2)
         inputs[is_fraud] += gauss(random, 0.8, is_fraud.sum(), inputs.shape[1])
+        return self.embed(random, inputs), is_fraud
+
+    def embed(self, random, inputs: np.ndarray) -> np.ndarray:
+        """The vectors of these rows of `inputs`."""
         first, second, last = self._layers
         hidden = np.maximum(inputs @ first, 0)
         vectors = (hidden + np.tanh(hidden @ second)) @ last
         # Batched inference on a GPU does not round equal inputs alike.
         is_nudged = random.random(vectors.shape, np.float32) < 0.1
-        return np.where(is_nudged, np.nextafter(vectors, np.float32(np.inf)), vectors), is_fraud
+        return np.where(is_nudged, np.nextafter(vectors, np.float32(np.inf)), vectors)
 
 
 write = Ledger.write

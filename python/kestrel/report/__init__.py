@@ -28,11 +28,15 @@ def render(result, name: str, ranking: dict) -> str:
         scores = findings.distribution(every_score, report["scores"])
     else:
         scores, lists = section("scores", "Scores", "This job was run without --scores."), []
+    charts = timeline.render(report), tag("div", traffic.render(report), scores, class_="pair")
+    return page_of(title, (_header(title, report), lists, _figures(report), charts))
+
+
+def page_of(title: str, body: object) -> str:
+    """A whole page, with its styles, around the children of its `body`."""
     style = Markup(resources.files(__name__).joinpath("style.css").read_text())
     head = tag("head", _HEAD, tag("title", f"{title} · Kestrel"), tag("style", style))
-    charts = timeline.render(report), tag("div", traffic.render(report), scores, class_="pair")
-    body = tag("body", _header(title, report), lists, _figures(report), charts)
-    return "<!doctype html>\n" + tag("html", head, body, lang="en") + "\n"
+    return "<!doctype html>\n" + tag("html", head, tag("body", body), lang="en") + "\n"
 
 
 def _header(title: str, report: dict) -> Markup:

@@ -85,13 +85,25 @@ def lists(result: RowReader, found: pa.Table, ranking: dict) -> list[Markup | No
     """The sections about groups and about the outliers `found`, which `ranking` chose."""
     near = sorted({other for others in found["neighbors"].to_pylist() for other in others[:NEIGHBOURS_SHOWN]})
     rows = {row["id"]: row for row in rows_of(result, as_bits(near)).to_pylist()}
+    top = _top(found, ranking, kept_names(result.report), _kept_cells(result, near), rows)
+    return [groups_section(result, ranking["by"]), top]
+
+
+def groups_section(result: RowReader, by: str | None) -> Markup | None:
+    """The groups of near-duplicates, if there are any, with their commonest values of `by`."""
+    if not (groups := result.report["duplicate_groups"]):
+        return None
+    kept = _kept_cells(result, [group["id"] for group in groups])
+    whose = _commonest(result, by) if by and has_members(result) else {}
+    return _groups(result.report, kept_names(result.report), kept, whose)
+
+
+def _kept_cells(result: RowReader, ids: list[int]) -> Mapping[int, list[str]]:
     names, kept = kept_names(result.report), defaultdict(list)
     if names:
-        ids = [*near, *(group["id"] for group in result.report["duplicate_groups"])]
         columns = columns_of(result, as_bits(ids))
-        kept |= zip(columns["id"].to_pylist(), _cells(columns, names), strict=True)
-    whose = _commonest(result, ranking["by"]) if ranking["by"] and has_members(result) else {}
-    return [_groups(result.report, names, kept, whose), _top(found, ranking, names, kept, rows)]
+        kept |= zip(columns["id"].to_pylist(), cells_of(columns, names), strict=True)
+    return kept
 
 
 def _commonest(result: RowReader, by: str) -> dict[str, list[str]]:
@@ -101,7 +113,7 @@ def _commonest(result: RowReader, by: str) -> dict[str, list[str]]:
     for start, stop in itertools.pairwise(
         [*np.searchsorted(counts["group"].to_numpy(), numbers), len(counts)]
     ):
-        shown = _cells(counts[start:stop][:VALUES_SHOWN], ["value", "count"])
+        shown = cells_of(counts[start:stop][:VALUES_SHOWN], ["value", "count"])
         more = stop - start - len(shown)
         cells.append(
             ", ".join(f"{value} ({int(count):,})" for value, count in shown)
@@ -110,7 +122,9 @@ def _commonest(result: RowReader, by: str) -> dict[str, list[str]]:
     return {f"Commonest {by}": cells}
 
 
-def _cells(rows: pa.Table, names: Sequence[str]) -> list[list[str]]:
+def cells_of(rows: pa.Table, names: Sequence[str]) -> list[list[str]]:
+    """For each row, the text of these columns, cut short."""
+
     def cut(value: str) -> str:
         return value if len(value) <= CELL_CHARACTERS_MAX else value[:CELL_CHARACTERS_MAX] + "…"
 
@@ -140,8 +154,7 @@ def _groups(
         headings = ["Group", "Points", "Share", "Likeness", *whose, "One of them: id", *names]
         return table(headings, itertools.starmap(row, groups), numeric=[0, 1, 2])
 
-    if not (found := list(enumerate(report["duplicate_groups"], 1))):
-        return None
+    found = list(enumerate(report["duplicate_groups"], 1))
     body = [listed(found[:GROUPS_SHOWN])]
     if rest := found[GROUPS_SHOWN:]:
         body.append(tag("details", tag("summary", format_count(len(rest), "smaller group")), listed(rest)))
@@ -163,7 +176,7 @@ def _top(found: pa.Table, ranking: dict, names: list[str], kept: Mapping, rows: 
 
     listed = table(
         ["", *shown, "Score", "Reason", "k-distance", "Id"],
-        map(row, itertools.count(1), points, _cells(found, shown)),
+        map(row, itertools.count(1), points, cells_of(found, shown)),
         numeric=[len(shown) + 1, len(shown) + 3],
         details=(_neighbours(point, names, kept, rows) for point in points),
     )

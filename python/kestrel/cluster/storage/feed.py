@@ -3,7 +3,7 @@
 import contextlib
 import os
 from collections.abc import Callable, Iterator, Sequence
-from typing import NamedTuple
+from typing import NamedTuple, TypeVar
 
 from kestrel.cluster.catalog import datasets, keys, summary
 from kestrel.cluster.catalog.manifest import Batch
@@ -18,6 +18,7 @@ from kestrel.io.lake import conversion, copies
 from kestrel.io.source import Reading, Source, open_files
 
 EMPTY_FEED = "the input has no rows, so no batch was added"
+Added = TypeVar("Added")
 Paths = Sequence[str | os.PathLike[str]]
 
 
@@ -51,8 +52,8 @@ class Feed(NamedTuple):
 
 
 def ingest_feed(
-    config: Config, etcd: Etcd, feed: Feed, add: Callable[[Paths, Sequence[str], str], Acknowledgement]
-) -> Acknowledgement | None:
+    config: Config, etcd: Etcd, feed: Feed, add: Callable[[Paths, Sequence[str], str], Added]
+) -> Added | None:
     """Calls `add` with the feed, or with `rejects`, with its good rows; with the columns to keep; and with its stamp.
 
     Returns None if the feed has no rows at all, and there is no batch of its name.

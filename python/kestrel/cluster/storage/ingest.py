@@ -116,6 +116,15 @@ def ingest(
     raise UnavailableError("the ingest kept losing touch with etcd, and added nothing; run it again")
 
 
+def rehearse(etcd: Etcd, dataset: str, source: Source, others: list[Batch]) -> Batch:
+    """The batch that this input would be beside these others. Raises `InputError` if it does not fit. Nothing is stored."""
+    matched = _in_known_types(dataset, others, _matched(etcd, dataset, others, source, None))
+    for _, error in admission.misfits(dataset, others, _outline(matched)):
+        raise error
+    with contextlib.ExitStack() as stack:
+        return _validated(dataset, matched, stack).candidate.batch
+
+
 def vouch(etcd: Etcd, acknowledgement: Acknowledgement) -> Acknowledgement:
     """The last step before any word that a batch is stored."""
     catalog.confirm_sealed(etcd, acknowledgement.batch.folder)

@@ -41,6 +41,8 @@ class StoredRows(RowReader):
     def __init__(self, etcd: Etcd, report: dict, folder: SealedFolder, files: list[DurableFile]):
         self._folder, self._files, self.batches = folder, files, StoredBatches(etcd, report, folder)
         self.report, self.name, self.part_count = report, f"job {report['job']}", len(files)
+        #: How many rows each part has.
+        self.part_sizes = [file.rows for file in files]
         self._whole_parts = threading.Semaphore(WHOLE_PARTS_AT_ONCE)
 
     def scores_in(self, part: int) -> pa.Table:

@@ -1,14 +1,9 @@
-"""The nightly script of docs/nightly.md, run as it is printed."""
+"""What a night does with each kind of feed and of rerun. Most cases are bugs that journal/bugs describes."""
 
 import csv
-import os
-import re
+import json
 import shutil
-import subprocess
-import sys
 from concurrent.futures import ThreadPoolExecutor
-from datetime import UTC, datetime, timedelta
-from pathlib import Path
 
 import numpy as np
 import pyarrow as pa
@@ -16,45 +11,12 @@ import pyarrow.parquet as pq
 import pytest
 from kestrel.errors import ConflictError, InputError
 
-from tests.examples import examples
-
-START = datetime.now(UTC)
-#: A time zone in which the tests begin at noon, so that the script's day does not change under them.
-NOON_ZONE = f"NOON{START.hour - 12:+}"
+from tests.cluster.night.helpers import allow_short, days_ago, main_jobs, night, parquet
 
 
-def days_ago(count: int) -> str:
-    return str(START.date() - timedelta(count))
-
-
-def night(rig, *day: str, keep: str = "card_id", zone: str = NOON_ZONE) -> int:
-    (rig.folder / "frozen.csv").touch()
-    [(_, script)] = examples("nightly.md")
-    script = script.replace("/etc/kestrel/cluster.toml", str(rig.cluster.file))
-    script = script.replace("/etc/kestrel/frozen.csv", f"{rig.folder}/frozen.csv").replace(
-        "card_id,amount", keep
-    )
-    script = re.sub(r"/(feeds|reports|backups)/", rf"{rig.folder}/\1/", script)
-    path = f"{Path(sys.executable).parent}:{os.environ['PATH']}"
-    return subprocess.run(
-        ["sh", "-euc", script, "nightly", *day], env=os.environ | {"PATH": path, "TZ": zone}, check=False
-    ).returncode
-
-
-def allow_short(rig, day: str) -> None:
-    (rig.folder / f"reports/{day}.allow-short").touch()
-
-
-def parquet(rig, count: int, first_id: int = 0) -> Path:
-    """Each point has a card of its own."""
-    rows = rig.points(count, first_id)
-    pq.write_table(rows.append_column("card_id", rows["id"]), path := rig.folder / "feed.parquet")
-    return path
-
-
-def test_three_nights_of_ordinary_feeds_end_with_each_days_planted_cards(start_rig):
+def test_three_nights_of_ordinary_feeds_end_with_each_days_planted_cards(rig):
     """The second replays three rows and has another type, and the third has a bad row. A fourth has no rows."""
-    rig, random, earlier = start_rig(3), np.random.default_rng(0), []
+    random, earlier = np.random.default_rng(0), []
     for folder in ("reports", "backups", *(f"feeds/{days_ago(age)}" for age in range(4))):
         (rig.folder / folder).mkdir(parents=True)
 
@@ -84,9 +46,10 @@ def test_three_nights_of_ordinary_feeds_end_with_each_days_planted_cards(start_r
             rig.folder / f"feeds/{day}/part.parquet",
         )
 
-        assert night(rig, day, keep="card_id,amount") == 0
+        assert night(rig, day, keep=["card_id", "amount"]) == 0
         found = listed(day)
-        assert {f"far-{number}", f"near-{number}"} <= {row["card_id"] for row in found[:5]}
+        # From the second night on, the frozen card's far rows no longer take the highest ranks from honest ones.
+        assert {f"far-{number}", f"near-{number}"} <= {row["card_id"] for row in found[: 5 + number]}
         assert {int(row["id"]) // 2000 for row in found} == {number} and {row["amount"] for row in found} == {
             "20.00"
         }
@@ -99,16 +62,17 @@ def test_three_nights_of_ordinary_feeds_end_with_each_days_planted_cards(start_r
     new = today.outliers(50, batch=days_ago(1), by="card_id", new_since=yesterday)["card_id"].to_pylist()
     old = yesterday.outliers(50, batch=days_ago(2), by="card_id")["card_id"].to_pylist()
     assert new == [row["card_id"] for row in found if row["card_id"] not in old][:50]
+    assert {row["view"] for row in found} <= {"window", "both"}
     assert today.groups(1, by="card_id").to_pylist() == [{"group": 1, "card_id": "bot", "count": 900}]
     assert today.explain("card_id=near-2")["card_id"].to_pylist() == ["near-2"] + ["bot"] * 20
-    assert night(rig, keep="card_id,amount") == InputError.exit_code
+    assert night(rig, keep=["card_id", "amount"]) == InputError.exit_code
     allow_short(rig, days_ago(0))
-    assert night(rig, keep="card_id,amount") == 0 and listed(days_ago(0)) == []
+    assert night(rig, keep=["card_id", "amount"]) == 0 and listed(days_ago(0)) == []
 
 
-def test_a_list_is_never_overwritten(start_rig):
-    """Its cards are frozen, its note is lost as if the script was killed, and two runs list a mended feed at once."""
-    rig, day = start_rig(2), days_ago(0)
+def test_a_list_is_never_overwritten(rig):
+    """Its cards are frozen, its record is lost, and two runs list a mended feed at once."""
+    day = days_ago(0)
     for folder in ("reports", "backups", f"feeds/{day}"):
         (rig.folder / folder).mkdir(parents=True)
 
@@ -121,19 +85,21 @@ def test_a_list_is_never_overwritten(start_rig):
     first = (rig.folder / f"reports/{day}.csv").read_bytes()
     (rig.folder / "frozen.csv").write_text("1\n2\n")
     assert night(rig) == 0 and lists() == {".csv": 50}
-    (rig.folder / f"reports/.{day}.listed").write_text("")
-    assert night(rig) == 0 and lists() == {".csv": 50, ".late.csv": 48}
+    (rig.folder / f"reports/{day}.json").unlink()
+    assert night(rig) == 0 and lists() == {".csv": 50}
+    rig.client.ingest("cards", parquet(rig, 1, 900), batch=f"{day}.slice", keep="card_id")
+    assert night(rig) == 0 and lists() == {".csv": 50, ".late.csv": 49}
 
-    rig.client.drop("cards", day)
+    rig.client.drop("cards", day, f"{day}.slice")
     parquet(rig, 70).rename(feed)
     with ThreadPoolExecutor() as pool:
-        assert 0 in list(pool.map(night, [rig, rig]))
-    assert lists() == {".csv": 50, ".late.csv": 48, ".late-2.csv": 68}
+        assert list(pool.map(night, [rig, rig])) == [0, 0]
+    assert lists() == {".csv": 50, ".late.csv": 49, ".late-2.csv": 68}
     assert (rig.folder / f"reports/{day}.csv").read_bytes() == first
 
 
-def test_an_empty_or_short_feed_fails_each_night_until_it_is_allowed(start_rig, capfd):
-    rig, (usual, empty, short, today) = start_rig(2), map(days_ago, (3, 2, 1, 0))
+def test_an_empty_or_short_feed_fails_each_night_until_it_is_allowed(rig, capfd):
+    usual, empty, short, today = map(days_ago, (3, 2, 1, 0))
     for folder in ("reports", "backups", *(f"feeds/{days_ago(age)}" for age in range(4))):
         (rig.folder / folder).mkdir(parents=True)
 
@@ -144,17 +110,17 @@ def test_an_empty_or_short_feed_fails_each_night_until_it_is_allowed(start_rig, 
         parquet(rig, count, 1000 * number).rename(rig.folder / f"feeds/{day}/part.parquet")
     for day in (empty, short):
         assert night(rig, day) == InputError.exit_code and not listed()
-        assert f"{day}.allow-short" in capfd.readouterr().err
+        assert f'allow_short = ["{day}"]' in capfd.readouterr().err
     assert night(rig) == InputError.exit_code and listed() == [usual, today]
     said = capfd.readouterr().err
-    assert f"{empty}.allow-short" in said and f"{short}.allow-short" in said
+    assert all(f'allow_short = ["{day}"]' in said for day in (empty, short))
     for day in (empty, short):
         allow_short(rig, day)
     assert night(rig) == 0 and listed() == [usual, short, today]
 
 
-def test_so_does_a_feed_that_nearly_only_repeats_an_earlier_day(start_rig, capfd):
-    rig, (usual, stale, today) = start_rig(2), map(days_ago, (2, 1, 0))
+def test_so_does_a_feed_that_nearly_only_repeats_an_earlier_day(rig, capfd):
+    usual, stale, today = map(days_ago, (2, 1, 0))
     for folder in ("reports", "backups"):
         (rig.folder / folder).mkdir()
     for day, first_id in (usual, 0), (stale, 10), (today, 1000):
@@ -162,7 +128,7 @@ def test_so_does_a_feed_that_nearly_only_repeats_an_earlier_day(start_rig, capfd
         parquet(rig, 200, first_id).rename(rig.folder / f"feeds/{day}/part.parquet")
     for day in (stale, today):
         assert night(rig, day) == InputError.exit_code
-        assert f"{stale}.allow-short" in capfd.readouterr().err
+        assert f'allow_short = ["{stale}"]' in capfd.readouterr().err
     assert sorted(path.stem for path in (rig.folder / "reports").glob("*[0-9].csv")) == [usual, today]
 
 
@@ -176,12 +142,9 @@ def test_a_night_whose_ingest_fails_still_makes_room(rig):
     assert night(rig) == InputError.exit_code
     assert not rig.client.jobs() and not rig.client.datasets()
     rig.until(lambda: not rig.folders_on_disks())
-    for folder in ("reports", "feeds"):
-        shutil.rmtree(rig.folder / folder)
 
 
-def test_a_missed_day_is_listed_and_no_wrong_or_repeated_day_changes_anything(start_rig):
-    rig = start_rig(2)
+def test_a_missed_day_is_listed_and_no_wrong_or_repeated_day_changes_anything(rig):
     for folder in ("reports", "backups", "feeds"):
         (rig.folder / folder).mkdir()
 
@@ -234,9 +197,9 @@ def test_a_missed_day_is_listed_and_no_wrong_or_repeated_day_changes_anything(st
 
 
 @pytest.mark.parametrize("is_dated", [True, False], ids=["dropped-in-the-night", "undated"])
-def test_rows_that_a_mended_batch_uncovers_are_listed_though_it_hides_as_many(start_rig, is_dated):
+def test_rows_that_a_mended_batch_uncovers_are_listed_though_it_hides_as_many(rig, is_dated):
     """The second night's day has only a slice, and no feed."""
-    rig, hider = start_rig(2), days_ago(2) if is_dated else "reference"
+    hider = days_ago(2) if is_dated else "reference"
     for folder in ("reports", "backups", f"feeds/{days_ago(1)}"):
         (rig.folder / folder).mkdir(parents=True)
 
@@ -265,8 +228,7 @@ def test_rows_that_a_mended_batch_uncovers_are_listed_though_it_hides_as_many(st
     assert night(rig) == 0 and cards("late.csv") == set(range(45))
 
 
-def test_a_bad_old_feed_does_not_set_the_types_of_a_new_dataset(start_rig):
-    rig = start_rig(2)
+def test_a_bad_old_feed_does_not_set_the_types_of_a_new_dataset(rig):
     for folder in ("reports", "backups", f"feeds/{days_ago(1)}", f"feeds/{days_ago(0)}"):
         (rig.folder / folder).mkdir(parents=True)
     bad = rig.points(5, 100).append_column("card_id", [["text"] * 5])
@@ -277,8 +239,7 @@ def test_a_bad_old_feed_does_not_set_the_types_of_a_new_dataset(start_rig):
 
 
 @pytest.mark.parametrize("odd", [1, 3])
-def test_nor_does_any_one_odd_feed_among_three(start_rig, odd):
-    rig = start_rig(2)
+def test_nor_does_any_one_odd_feed_among_three(rig, odd):
     for folder in ("reports", "backups", *(f"feeds/{days_ago(age)}" for age in (1, 2, 3))):
         (rig.folder / folder).mkdir(parents=True)
     for age in (1, 2, 3):
@@ -290,8 +251,7 @@ def test_nor_does_any_one_odd_feed_among_three(start_rig, odd):
     assert (rig.folder / f"reports/{days_ago(1)}.csv").exists() == (odd != 1)
 
 
-def test_nor_does_an_odd_feed_after_an_empty_one(start_rig):
-    rig = start_rig(2)
+def test_nor_does_an_odd_feed_after_an_empty_one(rig):
     feeds = {age: rig.folder / f"feeds/{days_ago(age)}" for age in range(4)}
     for folder in (rig.folder / "reports", rig.folder / "backups", *feeds.values()):
         folder.mkdir(parents=True)
@@ -304,9 +264,9 @@ def test_nor_does_an_odd_feed_after_an_empty_one(start_rig):
 
 
 @pytest.mark.parametrize(("honest", "is_new"), [(3, True), (1, True), (1, False)])
-def test_a_replay_never_takes_the_place_of_the_older_feed(start_rig, honest, is_new):
+def test_a_replay_never_takes_the_place_of_the_older_feed(rig, honest, is_new):
     """The replay comes two days later, or is the night's own feed."""
-    rig, replay = start_rig(2), max(honest - 2, 0)
+    replay = max(honest - 2, 0)
     feeds = {age: rig.folder / f"feeds/{days_ago(age)}" for age in range(honest + 1)}
     for folder in (rig.folder / "reports", rig.folder / "backups", *feeds.values()):
         folder.mkdir(parents=True)
@@ -320,8 +280,8 @@ def test_a_replay_never_takes_the_place_of_the_older_feed(start_rig, honest, is_
     assert taken == {days_ago(age) for age in feeds if age != replay}
 
 
-def test_a_replay_stays_refused_once_its_original_has_expired(start_rig):
-    rig, (original, replayed, today) = start_rig(2), map(days_ago, (30, 1, 0))
+def test_a_replay_stays_refused_once_its_original_has_expired(rig):
+    original, replayed, today = map(days_ago, (30, 1, 0))
     feeds = {day: rig.folder / f"feeds/{day}" for day in (original, replayed, today)}
     for folder in (rig.folder / "reports", rig.folder / "backups", *feeds.values()):
         folder.mkdir(parents=True)
@@ -340,15 +300,8 @@ def test_a_replay_stays_refused_once_its_original_has_expired(start_rig):
 
 def test_tomorrows_night_counts_as_the_latest(rig, capfd):
     (reports := rig.folder / "reports").mkdir(exist_ok=True)
-    (reports / ".latest").write_text(f"{days_ago(-1)}\n")
-    code = night(rig, days_ago(6))
-    shutil.rmtree(reports)
-    assert code == InputError.exit_code and "over 6 days before" in capfd.readouterr().err
-
-
-def test_a_day_whose_midnight_summer_time_skips_is_a_day(rig, capfd):
-    assert night(rig, "2023-04-28", zone="EET-2EEST,M4.5.5/0,M10.5.4/24") == InputError.exit_code
-    assert re.fullmatch(r"nightly: (there is no feed|\S+ is over 6 days) .*\n", capfd.readouterr().err)
+    (reports / f"{days_ago(-1)}.json").write_text(json.dumps({"dataset": "cards", "lists": []}))
+    assert night(rig, days_ago(6)) == InputError.exit_code and "over 6 days before" in capfd.readouterr().err
 
 
 def test_a_night_catches_up_on_what_failed_nights_left(rig):
@@ -367,18 +320,19 @@ def test_a_night_catches_up_on_what_failed_nights_left(rig):
     for _ in range(2):  # It is safe to repeat.
         assert night(rig) == 0
         assert [batch.name for batch in rig.client.batches("cards")] == kept
-        assert [job["id"] for job in rig.client.jobs()] == [days_ago(6), "1-trial", days_ago(0)]
-        submitted.add(rig.client.jobs()[-1]["submitted"])
+        assert [job["id"] for job in main_jobs(rig)] == [days_ago(6), "1-trial", days_ago(0)]
+        submitted.add(
+            tuple(job["submitted"] for job in rig.client.jobs() if job["id"].startswith(days_ago(0)))
+        )
     assert len(submitted) == 1, "the repeat should have kept the day's job"
     assert rig.client.result(days_ago(0)).report["batches"] == kept
 
 
-def test_a_feed_that_grew_after_its_ingest_fails_the_night_until_its_batch_is_dropped(start_rig):
+def test_a_feed_that_grew_after_its_ingest_fails_the_night_until_its_batch_is_dropped(rig):
     """Its writer was late. A feed that was only touched, or was removed to save room, is no fault.
 
     One that was emptied may have been withdrawn.
     """
-    rig = start_rig(3)
     for folder in ("reports", "backups"):
         (rig.folder / folder).mkdir()
     feeds = {age: rig.folder / "feeds" / days_ago(age) for age in (0, 3, 4, 5)}
@@ -400,8 +354,8 @@ def test_a_feed_that_grew_after_its_ingest_fails_the_night_until_its_batch_is_dr
 
 
 @pytest.mark.parametrize("state", ["queued", "running", "cancelled", "committed"])
-def test_a_night_whose_wrong_feed_was_dropped_starts_afresh_on_the_mended_one(start_rig, state):
-    rig, day = start_rig(2), days_ago(0)
+def test_a_night_whose_wrong_feed_was_dropped_starts_afresh_on_the_mended_one(rig, state):
+    day = days_ago(0)
     for folder in ("reports", "backups", f"feeds/{day}"):
         (rig.folder / folder).mkdir(parents=True)
     parquet(rig, 50).rename(feed := rig.folder / f"feeds/{day}/part.parquet")
@@ -431,9 +385,9 @@ def test_a_night_whose_wrong_feed_was_dropped_starts_afresh_on_the_mended_one(st
         assert len((rig.folder / f"reports/{day}.{ending}").read_text().splitlines()) == 1 + cards
 
 
-def test_a_night_whose_job_was_cancelled_starts_afresh_though_the_batches_are_the_same(start_rig):
-    """That job was given a batch which came and went between two runs of the script."""
-    rig, day = start_rig(2), days_ago(0)
+def test_a_night_whose_job_was_cancelled_starts_afresh_though_the_batches_are_the_same(rig):
+    """That job was given a batch which came and went between two runs of the night."""
+    day = days_ago(0)
     for folder in ("reports", "backups", f"feeds/{day}"):
         (rig.folder / folder).mkdir(parents=True)
     parquet(rig, 50).rename(rig.folder / f"feeds/{day}/part.parquet")

@@ -1,27 +1,39 @@
-"""Random nights with the script of docs/nightly.md leave the lists of cards that a plain model gives.
+"""Random nights leave the lists of cards that a plain model gives, wherever they are killed.
 
-`NIGHT_SEEDS="$(seq 20)" pytest tests/cluster/test_random_nights.py` plays other seeds.
+`NIGHT_SEEDS="$(seq 20)" pytest tests/cluster/night/test_random_nights.py` plays other seeds.
 """
 
+import contextlib
 import csv
 import json
 import os
 from datetime import date, timedelta
+from random import Random
 
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
+from kestrel import _native
+from kestrel.nightly.clock import STEPS
 
 from tests.cluster.conftest import Rig
-from tests.cluster.nights import DIM, Feed, Story
+from tests.cluster.night.helpers import main_jobs, night, rows_of
+from tests.cluster.night.model import DIM, Feed, Story
 from tests.cluster.restore.test_across_a_restore import wait_for_workers
-from tests.cluster.test_nightly import night
 
 PINNED_SEEDS = [309, 1672]
 SEEDS = [int(seed) for seed in os.environ.get("NIGHT_SEEDS", "").split()] or PINNED_SEEDS
 NIGHTS = 11
 #: The nights cross a leap day and the end of a month.
 FIRST_NIGHT = date(2024, 2, 26)
+#: The failpoints that a night's own process passes.
+KILLS = [f"night.{step}.{side}" for step in STEPS for side in ("start", "end")]
+KILLS += ["night.after_feed", "night.before_entry", "night.before_list", "submit.after_record"]
+KILLS += ["ingest.before_upload", "ingest.before_record", "ingest.after_record"]
+
+
+class Killed(BaseException):
+    """A night writes nothing as this passes through it, so it leaves what SIGKILL would."""
 
 
 def name_of(day: int) -> str:
@@ -31,8 +43,10 @@ def name_of(day: int) -> str:
 class Bank:
     """Takes the model's steps on a real cluster."""
 
-    def __init__(self, rig: Rig) -> None:
-        self.rig = rig
+    def __init__(self, rig: Rig, seed: int) -> None:
+        self.rig, self._rng = rig, Random(seed)
+        #: The failpoints at which no night has been killed yet.
+        self.spared = set(KILLS)
         for folder in ("feeds", "reports", "backups"):
             (rig.folder / folder).mkdir()
 
@@ -54,7 +68,20 @@ class Bank:
             file.writelines(f"{card}\n" for card in cards)
 
     def night(self, day: int) -> int:
-        return night(self.rig, name_of(day))
+        """It is killed at two random points and at all that have been spared, each time that it is run again."""
+        armed = self.spared.union(self._rng.sample(KILLS, 2))
+
+        def failpoint(name: str) -> None:
+            if name in armed:
+                armed.remove(name)
+                self.spared.discard(name)
+                raise Killed
+
+        with pytest.MonkeyPatch.context() as patch:
+            patch.setattr(_native, "failpoint", failpoint)
+            while True:
+                with contextlib.suppress(Killed):
+                    return night(self.rig, name_of(day))
 
     def restore(self, day: int) -> None:
         """Follows docs/recovery.md, as an operator who knows what was removed since the backup."""
@@ -108,8 +135,8 @@ def as_files(lists: dict[int, list[dict[str, float]]]) -> dict[str, list[tuple]]
 
 
 @pytest.mark.parametrize("seed", SEEDS)
-def test_random_nights_list_the_cards_that_the_model_lists(start_rig, seed):
-    story, bank = Story(seed), Bank(start_rig(3))
+def test_random_nights_list_the_cards_that_the_model_lists(rig, seed):
+    story, bank = Story(seed), Bank(rig, seed)
     model, client = story.model, bank.rig.client
     for step, *arguments in story.steps(NIGHTS):
         print(step, arguments[0], flush=True)
@@ -122,7 +149,13 @@ def test_random_nights_list_the_cards_that_the_model_lists(start_rig, seed):
                 model.add_list(day, cards, counted)
         assert written == as_files(model.lists)
         assert [batch.name for batch in client.batches("cards")] == sorted(map(name_of, model.batches))
-        assert {job["id"] for job in client.jobs()} == set(map(name_of, model.jobs))
+        assert {job["id"] for job in main_jobs(rig)} == set(map(name_of, model.jobs))
+    for day, cards in model.past.items():
+        found = {row["card_id"]: float(row["past_distance"] or -1) for row in rows_of(rig, file_of(day, 0))}
+        assert found == pytest.approx(
+            {card: -1 if far is None else far for card, far in cards.items()}, rel=1e-5
+        )
+    assert not bank.spared
 
 
 def test_the_pinned_seeds_meet_every_situation():

@@ -1,0 +1,134 @@
+"""The rules of `kestrel night` that need no cluster."""
+
+import re
+import time
+from datetime import date, datetime, timedelta
+from types import SimpleNamespace
+
+import kestrel
+import pytest
+from kestrel.errors import InputError
+from kestrel.nightly.clock import Clock
+from kestrel.nightly.settings import Settings, parse_day
+from kestrel.nightly.sizes import Sizes
+from kestrel.nightly.views import Pick, in_turns, neighbours_that_hide, one_of_each_ring_first
+
+from tests.examples import DOCS
+
+LEAST = 'dataset = "cards"\nfeeds = "feeds"\nreports = "/reports"\nkeep = ["card"]\n'
+
+
+def settings(tmp_path, more: str = 'by = "card"') -> Settings:
+    (path := tmp_path / "night.toml").write_text(LEAST + more)
+    return Settings.load(path)
+
+
+def test_the_manuals_file_loads_as_windows_saves_it_and_every_key_is_described(tmp_path):
+    page = (DOCS / "nightly.md").read_text()
+    text = re.search(r"```toml\n(.*?)```", page, re.DOTALL)[1]
+    (path := tmp_path / "night.toml").write_text(text, "utf-8-sig", newline="\r\n")
+    assert (loaded := Settings.load(path)).by == "card_id"
+    assert all(f"`{name}`" in page or f"\n{name} = " in page for name in vars(loaded) if name != "path")
+    assert settings(tmp_path).feed_of(date(2027, 1, 8)) == tmp_path / "feeds/2027-01-08"
+
+
+@pytest.mark.parametrize(
+    ("more", "cause"),
+    [
+        ("", "lacks the key by"),
+        ('by = "amount"', "in `keep`"),
+        ('by = "card"\nFrozen = "f"', "did you mean frozen"),
+        ('by = "card"\ndays = 0', "days is 0"),
+        ('by = "card"\ntop = true', "top is True"),
+        ('by = "card"\nk = 9000', "k is 9000"),
+        ('by = "card"\ndeadline = "6"', "time of day"),
+        ('by = "card"\nallow_short = ["8 January"]', "list of days"),
+        ('by = "card"\nbackups = "s3://bucket"', "local path"),
+        ('by = "card"\njob_suffix = "2"', "run into the date"),
+        ("by = card", "TOML"),
+    ],
+)
+def test_a_wrong_file_is_refused_before_any_cluster_is_asked(tmp_path, more, cause):
+    (path := tmp_path / "night.toml").write_text(LEAST + more)
+    with pytest.raises(InputError, match=cause):
+        kestrel.night("2027-01-08", path)
+
+
+@pytest.mark.parametrize("day", ["yesterday", "20270108", "2027-1-8", "2027-01-08.a", "2027-02-30", "", 5])
+def test_a_day_has_one_spelling(day):
+    with pytest.raises(InputError, match="is no date"):
+        parse_day(day)
+
+
+def test_a_deadline_is_the_next_such_time_even_where_summer_time_skips_midnight(tmp_path, monkeypatch):
+    with monkeypatch.context() as patch:
+        patch.setenv("TZ", "EET-2EEST,M4.5.5/0,M10.5.4/24")
+        time.tzset()
+        start = datetime(2023, 4, 27, 23).astimezone()
+        waits = [
+            settings(tmp_path, f'by = "card"\ndeadline = {each}').due(start) - start
+            for each in ('"6:00"', "23:30:00", '"2h"')
+        ]
+        day = parse_day("2023-04-28")
+    time.tzset()
+    assert waits == [timedelta(hours=hours) for hours in (6, 0.5, 2)] and day == date(2023, 4, 28)
+
+
+@pytest.mark.parametrize(
+    ("rows", "short"),
+    [
+        ([400, 30, 30, 30, 400], [1, 2, 3]),
+        ([30, 400, 400], [0]),
+        ([400, 4000, 400, 400], []),
+        ([400, 400, 200, 0, 110], [3]),
+    ],
+)
+def test_only_usual_days_say_what_is_usual(tmp_path, rows, short):
+    days = [date(2027, 1, 1 + at) for at in range(len(rows))]
+    batches = [
+        SimpleNamespace(name=f"{day}.host", points=count) for day, count in zip(days, rows, strict=True)
+    ]
+    sizes = Sizes(settings(tmp_path), [], batches)
+    assert [at for at, day in enumerate(days) if sizes.is_short(day)] == short
+
+
+def picks(cards: str, view: str) -> list[Pick]:
+    return [Pick(card, at, 100.0 - at, 1, "far", view) for at, card in enumerate(cards)]
+
+
+def test_the_views_take_turns_and_a_card_is_listed_once():
+    merged = in_turns(picks("abcdef", "window"), picks("xaybz", "past"), 5)
+    assert [(pick.card, pick.view, pick.score) for pick in merged] == [
+        ("a", "both", 100),
+        ("x", "past", 100),
+        ("b", "window", 99),
+        ("c", "window", 98),
+        ("y", "past", 98),
+    ]
+    assert in_turns(picks("abc", "window"), [], 2) == picks("ab", "window")
+
+
+def test_a_bot_of_many_cards_does_not_push_out_a_burst():
+    vouchers = {"a": "bq", "b": "b", "c": "q", "e": "e"}
+    for further_max, cards in (5, "aebc"), (1, "aeb"):
+        assert [
+            pick.card for pick in one_of_each_ring_first(picks("abce", "past"), vouchers, further_max)
+        ] == list(cards)
+
+
+def test_a_row_hides_only_among_more_of_its_day_than_chance_gives():
+    assert [neighbours_that_hide(20, 2000, 2000 * days) for days in (30, 4, 2, 1)] == [11, 13, 18, 20]
+    assert neighbours_that_hide(20, 40_000_000, 80_000_000) == 20 and neighbours_that_hide(1, 10, 300) == 1
+
+
+def test_the_clock_warns_as_soon_as_it_expects_to_miss_and_only_once():
+    warnings, due = [], datetime.now().astimezone() + timedelta(hours=10)
+    yesterday = {
+        "steps": [{"name": name, "outcome": "done", "seconds": 3600} for name in ("search", "verify")]
+    }
+    clock = Clock([yesterday], due, lambda _: None, warnings.append)
+    clock.begin("search")
+    assert 3600 < clock.seconds_left() < 3 * 3600 and not warnings
+    for _ in range(2):
+        clock.hear({"seconds_left": 9.5 * 3600})
+    assert len(warnings) == 1 and "will miss" in warnings[0]
