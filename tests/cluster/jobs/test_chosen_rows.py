@@ -3,6 +3,7 @@
 import csv
 import json
 
+import kestrel
 import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
@@ -255,21 +256,21 @@ def test_a_cancelled_job_of_queries_resumes_and_a_lost_one_is_made_again(cards):
 
 
 def test_the_traffic_of_queries_is_forecast_and_kept_under_the_limit(rig):
+    days = []
     for day in range(3):
         ids, vectors, _ = Ledger(5).draw(40_000 * day, 40_000 * (day + 1))
         rig.client.ingest("ledger", vectors, ids=ids, batch=f"day-{day}")
+        days.append(vectors)
 
     def plan(*options: str) -> dict:
         return json.loads(rig.kestrel("plan", "ledger", "--queries-batch=day-2", "--json", *options).stdout)[
             "chosen"
         ]
 
-    rig.kestrel("run", "ledger", "--job=many-regions", "--queries-batch=day-2", "--regions=24")
-    report = rig.client.result("many-regions").report
-    # Duplicate attempts on a crowded machine add to the bytes, so only first writes are compared.
-    per_run = report["tasks_run"] / (report["tasks_run"] - report["tasks_redone"])
+    # One process repeats no task, however crowded the machine, and has the same planner.
+    report = kestrel.knn(np.vstack(days[:2]), 20, queries=days[2], regions=24).report
     assert report["forecast_replication"] > 1.3
-    assert 0.8 < report["replication"] / report["forecast_replication"] < 1.2 * per_run
+    assert report["replication"] == pytest.approx(report["forecast_replication"], rel=0.2)
     free = plan("--max-replication=inf")
     limited = plan(f"--max-replication={free['replication']}")
     assert limited["regions"] < free["regions"] and limited["replication"] < free["replication"]

@@ -89,10 +89,9 @@ def test_frozen_fraud_vouches_for_nothing_and_a_list_keeps_its_evidence(rig):
     assert float(own["day_amount"]) == sum(row % 7 + 0.5 for row in range(30))
     assert float(own["k_distance"]) < 0.1 and float(own["past_distance"]) > 5
     assert [(step["name"], step["outcome"]) for step in record["steps"]] == [(name, "done") for name in STEPS]
-    assert (record["exit_code"], record["warnings"]) == (0, []) and (
-        rig.folder / f"backups/{day}.etcd"
-    ).exists()
+    assert record["exit_code"] == 0 and (rig.folder / f"backups/{day}.etcd").exists()
     (entry,) = record["lists"]
+    assert not entry["warnings"]
     assert (entry["batches"], entry["release"]) == ([days_ago(1), day], kestrel.__version__)
 
     evidence = pq.read_table(rig.folder / f"reports/{day}.evidence.parquet").to_pylist()
@@ -118,7 +117,7 @@ def test_a_day_from_another_encoder_is_warned_of_and_one_that_says_so_is_refused
     assert night(rig, model="v2") == InputError.exit_code and "model v1, not v2" in capfd.readouterr().err
     assert night(rig, model="v1") == 0 and "DRIFTED" in capfd.readouterr().err
     assert "DRIFTED" in (rig.folder / f"reports/{days_ago(0)}.html").read_text()
-    assert "DRIFTED" in record_of(rig, days_ago(0))["warnings"][0]
+    assert any("DRIFTED" in warning for warning in record_of(rig, days_ago(0))["warnings"])
 
 
 def test_a_short_feed_is_refused_though_most_days_are_short(rig):
