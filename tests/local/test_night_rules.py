@@ -117,7 +117,7 @@ def test_a_bot_of_many_cards_does_not_push_out_a_burst():
 
 
 def test_a_row_hides_only_among_more_of_its_day_than_chance_gives():
-    assert [neighbours_that_hide(20, 2000, 2000 * days) for days in (30, 4, 2, 1)] == [11, 13, 18, 20]
+    assert [neighbours_that_hide(20, 2000, 2000 * days) for days in (30, 4, 2, 1)] == [11, 15, 19, 20]
     assert neighbours_that_hide(20, 40_000_000, 80_000_000) == 20 and neighbours_that_hide(1, 10, 300) == 1
 
 

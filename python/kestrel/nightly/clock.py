@@ -10,7 +10,7 @@ from typing import Any
 from kestrel.core.units import format_seconds
 from kestrel.nightly.reports import Record
 
-#: Each step, and until an earlier night has timed it, its time as a share of the main job's. See journal/designs/two-views.md.
+#: Each step, and until an earlier night has timed it, its time as a share of the main job's. They are rough.
 STEPS = {
     "expire": 0,
     "ingest": 0,

@@ -103,6 +103,8 @@ class Feeds:
                 # Only a live original refuses its replay, so the record must outlast it.
                 own = rows() if day not in taken else None
                 for original in (batch for batch in live if _rows_of(batch) == own):
+                    if date_of(original.name) == day:  # This host has sent its slice itself.
+                        return False
                     self._reports.update(day, replay={"of": original.name, "rows": own})
                 raise
 

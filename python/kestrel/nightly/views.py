@@ -103,7 +103,7 @@ def one_of_each_ring_first(
 def neighbours_that_hide(k: int, day_rows: int, all_rows: int) -> int:
     """A row hides if so many of its `k` neighbours are of its own day.
 
-    That is most of them, and so many that chance would give them to less than one row of the day; or else all.
+    That is most of them, and so many that chance would give them to some row on under one night in twenty; or else all.
     """
     share, rows_by_chance = min(day_rows / all_rows, 1 - 1e-9), 0.0
     for count in range(k, k // 2, -1):
@@ -111,7 +111,7 @@ def neighbours_that_hide(k: int, day_rows: int, all_rows: int) -> int:
         rows_by_chance += day_rows * math.exp(
             ways + count * math.log(share) + (k - count) * math.log1p(-share)
         )
-        if rows_by_chance >= 1:
+        if rows_by_chance >= 1 / 20:
             return min(k, count + 1)
     return k // 2 + 1
 

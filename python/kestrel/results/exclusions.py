@@ -149,7 +149,7 @@ def refuse_near_misses(
     suspects = [(value, twin) for value in excluded.values if (twin := twin_of(value))] if twins else []
     if not suspects:
         return
-    exact = set(texts(held(result, column, [value for value, _ in suspects], batches)))
+    exact = set(texts(held(result.with_listed_rows(), column, [value for value, _ in suspects], batches)))
     for value, twin in suspects:
         if exact.isdisjoint(spellings([as_text(value)])):
             raise InputError(

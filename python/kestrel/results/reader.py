@@ -67,6 +67,10 @@ class Rankable(Protocol):
             least = np.partition(scores, -count)[-count]
         return _taken(rows, np.flatnonzero(scores >= least))
 
+    def with_listed_rows(self) -> "Rankable":
+        """The same result, but that `kept` also gives the rows that `--without` left out, if it knows them."""
+        return self
+
     def ids_at(self, part: int, positions: np.ndarray) -> np.ndarray:
         """The column `id`."""
 

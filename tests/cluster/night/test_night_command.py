@@ -109,6 +109,21 @@ def test_frozen_fraud_vouches_for_nothing_and_a_list_keeps_its_evidence(rig):
     assert record_of(rig, day)["steps"][2]["outcome"] == "kept" and record_of(rig, day)["lists"] == [entry]
 
 
+def test_a_hosts_own_slice_is_taken_once_and_a_frozen_card_may_resemble_another(rig):
+    vectors, cards = ordinary(0)
+    cards[:2] = "tok0128", "TOK0128"
+    write(rig, 0, vectors, cards)
+    rig.client.ingest(
+        "cards", rig.folder / "feeds" / days_ago(0), batch=f"{days_ago(0)}.host", keep="card_id"
+    )
+    (rig.folder / "frozen.csv").write_text("Tok0128\n")
+    assert night(rig) == InputError.exit_code
+    rig.client.delete(days_ago(0))
+    (rig.folder / "frozen.csv").write_text("tok0128\n")
+    assert night(rig) == 0 and len(rig.client.batches("cards")) == 1
+    assert {row["card_id"] for row in rows_of(rig, f"{days_ago(0)}.csv")} == set(cards) - {"tok0128"}
+
+
 def test_a_day_from_another_encoder_is_warned_of_and_one_that_says_so_is_refused(rig, capfd):
     for age in (2, 1, 0):
         vectors, cards = ordinary(age)

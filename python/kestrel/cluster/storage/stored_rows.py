@@ -43,7 +43,12 @@ class StoredRows(RowReader):
         self.report, self.name, self.part_count = report, f"job {report['job']}", len(files)
         #: How many rows each part has.
         self.part_sizes = [file.rows for file in files]
+        self._etcd = etcd
         self._whole_parts = threading.Semaphore(WHOLE_PARTS_AT_ONCE)
+
+    def with_listed_rows(self) -> "StoredRows":
+        """Those rows are still in their batches."""
+        return StoredRows(self._etcd, self.report | {"without_file": None}, self._folder, self._files)
 
     def scores_in(self, part: int) -> pa.Table:
         """The part's `score` and `reason`, from its sidecar alone."""
