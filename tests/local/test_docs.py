@@ -61,7 +61,7 @@ def test_the_start_needs_no_extra(without_extras):
 
 
 def test_a_client_of_a_cluster_needs_no_extra(without_extras):
-    done = without_extras("kestrel.Client, kestrel.JobResult, kestrel.connect")
+    done = without_extras("kestrel.Client, kestrel.JobResult, kestrel.connect, kestrel.night")
     assert done.returncode == 0, done.stderr
 
 

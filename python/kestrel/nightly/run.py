@@ -18,8 +18,8 @@ from kestrel.cluster.config import Config
 from kestrel.cluster.jobs.expiry import expire
 from kestrel.cluster.jobs.starting import Request
 from kestrel.cluster.restore import gate
-from kestrel.cluster.restore.backup import backup
 from kestrel.cluster.storage.results import JobResult
+from kestrel.core import extras
 from kestrel.core.batch_order import date_of
 from kestrel.errors import JobFailedError, KestrelError, StorageError, UnavailableError
 from kestrel.nightly import calendar, coverage, lists, searches
@@ -55,6 +55,8 @@ def night(
     `cluster` overrides the configuration's, which overrides KESTREL_CLUSTER.
     """
     day, settings = calendar.today() if day is None else parse_day(day), Settings.load(config)
+    if settings.backups:
+        extras.require("cluster", "a night with `backups`")
     return _Night(settings, Config.load(cluster or settings.cluster), day, voice or Voice()).run()
 
 
@@ -140,6 +142,8 @@ class _Night:
                             )
         if folder := settings.backups:
             with self._step("backup"):
+                from kestrel.cluster.restore.backup import backup  # It alone needs an extra.
+
                 folder.mkdir(parents=True, exist_ok=True)
                 self._patiently(lambda _: backup(self._config, folder / f"{day}.etcd"))
 
