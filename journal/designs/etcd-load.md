@@ -33,3 +33,5 @@ On separate machines this load proved far dearer, and [leases and checks now gro
 
 **A start that was refused.** A test with two proxies once saw `up` exit with 3. Its check for a second member took only milliseconds if each address led to the same one.
 We infer that the proxies, which started with the members, had connected to only one so far. The check now goes on for six seconds before it refuses.
+
+A later read of one key, by every node every 2 s, doubled this load. [An idle node now sends no request](idle-cost.md).
