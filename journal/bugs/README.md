@@ -467,6 +467,7 @@ Earlier bugs share two entries: [those that the first fault tests found](first-f
 - [A host that no other could reach failed jobs of long tasks](unreachable-host-failed-long-jobs.md)
 - [A server outlived its supervisor with no record](unrecorded-server.md)
 - [The store's tests ran at idle priority, and took a starved peer for a dead one](store-tests-starved.md)
+- [A node that waited for a core was taken for lost, and four tests measured the machine](starved-node-taken-for-lost.md)
 - [A shard without its repeats could lie in one rack](stand-ins-in-one-rack.md)
 - [A drained node could be given a job's input](stand-in-on-a-drained-node.md)
 - [A whole copyset sent its results to the coordinator's node](second-copies-piled-on-the-coordinator.md)
