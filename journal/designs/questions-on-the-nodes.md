@@ -70,3 +70,16 @@ Such rare points are now looked up by their ids. At 3M that alone took it from 1
 | `groups --members 1 --by card_id` | 13.0 | 4.1% | 718 |
 | `explain` of one card | 1.0 | 0.3% | 215 |
 | `score` of 1,000 points | 6.8 | 2.2% | 421 |
+
+## Many late points
+
+A node compares each late point with each of its own, which is right for a thousand. For 50,000 against 1.41M points of `ledger`, three nodes took 36 s, and 84 s when the machine was busier. The job itself took 15 to 23 s.
+
+With over 1,500 late points for each node, the client now fetches the shards and indexes them, many together. That is about where the two cost the same, by the times here; it was not searched for.
+
+| Step | Seconds | Client's CPU seconds |
+|---|---|---|
+| Index on the client, beside the run of 84 s | 21.6 | 17.9 |
+| And merge whole lists row by row, in place of one sort of all pairs; beside the run of 36 s | 7.1 and 7.8 | 10.4 and 13.0 |
+
+The answers were equal. The client's peak rose from about 1.2 GiB to 1.4. On over 33 nodes, 50,000 points still go to the nodes. An index in each store would serve both cases, and was not built.

@@ -37,3 +37,29 @@ One scale for both was weighed, by scoring each row against the past as `score` 
 
 Leaving frozen cards out moves the main job's ranks, since their rows held the highest. In one test a planted card kept its score, and went from fourth place to sixth.
 
+## On fresh seeds
+
+These were run once each, after the rule was fixed.
+
+| Days, seed | Singles: the main job, the night | Bursts of 40: the main job, the past, the night | Ring cards of 32 |
+|---|---|---|---|
+| 30, 3 | 20, 19 | 1, 24, 40 | 32 |
+| 8, 4 | 19, 17 | 3, 20, 40 | 32 |
+| 2, 5 | 25, 24 | 4, 21, 38 | 32 |
+
+The night has 98% of the bursts, and 94% as many singles as the main job. Seed 4 alone has 89%, just under the aim of 90%. The planted cards take a fifth of the list, and the singles that go are those in the first view's last fifth.
+
+## The second job's time
+
+Three nodes of one core shared four cores, on a machine with a load of 80 to 200, so the CPU times say more. The aim was a quarter on 30 hosts with 30M points, which was **not run**.
+
+| Data | CPU seconds: main, past | Share | By the clock |
+|---|---|---|---|
+| `ledger`, 1.41M in 30 days, three pairs | 36.9, 7.2; 30.3, 6.2; 27.7, 6.4 | 0.19 to 0.23 | 0.30, 0.29 and 0.41 |
+| `cardholders`, 1.67M in 30 days | 38.8, 9.0 | 0.23 | 0.24 |
+| `cardholders`, 0.45M in 8 days | 9.3, 4.4 | 0.47 | 0.39 |
+
+Of the first 7.2 s, the search itself took 1.5. The rest is the plan (1.5), the move to the regions (1.5) and their indexes (2.7), all of which the main job has just done for nearly the same points.
+Searching for the queries inside the main job's indexes would save those, but needs a search that skips one day's points.
+
+The forecast takes the queries to lie as the points do, and on `ledger` it was 0.87 for 0.87. On `cardholders` two jobs ended over it, at 1.05 for 0.79 and 1.06 for 0.95.

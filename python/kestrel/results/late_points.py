@@ -1,13 +1,11 @@
 """Neighbours and scores for points that came after a job, from that job's points and its result."""
 
 import contextlib
-from collections.abc import Iterable
 from typing import Any
 
 import numpy as np
 import pyarrow as pa
 
-from kestrel import _native
 from kestrel.core.measures import measure_bits
 from kestrel.core.parallel import in_parallel
 from kestrel.core.result_format import id_type_of, wide_id_type
@@ -17,14 +15,12 @@ from kestrel.io.kept import joinable
 from kestrel.results import own_points, ranking
 from kestrel.results.explanation import measures_of
 from kestrel.results.id_arrays import type_holding
-from kestrel.results.nearest import Nearest
+from kestrel.results.indexed_search import nearest_in
 from kestrel.results.own_points import matrix_of, shards_of
 from kestrel.results.reader import RowReader
 
 #: The most neighbours, of all new points together, whose rows are looked up. For more, a new job is quicker.
 NEIGHBORS_MAX = 1 << 20
-#: Each holds a shard and its index.
-_THREADS = 3
 #: Those of `crates/rounds/src/scores`, which docs/scores.md gives.
 _DUPLICATE_RATIO, _VOUCHING_SHARE, _SHARES = 32, 0.5, (0.75, 0.25, 0.125)
 
@@ -75,7 +71,7 @@ def score(result: RowReader, new: Any, points: Any, keep: Any, reading: dict[str
         found = (
             result.nearest(vectors, k)
             if shards is None
-            else _nearest(shards, vectors, k, wide_id_type(report))
+            else nearest_in(shards, vectors, k, wide_id_type(report))
         )
 
     neighbors, squared = found.ids, found.squared
@@ -104,34 +100,6 @@ def score(result: RowReader, new: Any, points: Any, keep: Any, reading: dict[str
     return pa.table(
         columns | {name: pa.ListArray.from_arrays(offsets, each.ravel()) for name, each in lists.items()}
     )
-
-
-def _nearest(shards: Iterable[pa.Table], queries: np.ndarray, k: int, id_type: str) -> Nearest:
-    """Each query's first `k` points in all the shards."""
-
-    def search(shard: pa.Table) -> tuple[np.ndarray, np.ndarray]:
-        ids, vectors = shard["id"].to_numpy().view(id_type), matrix_of(shard)
-        found = _search(ids, vectors, queries, min(k, len(ids)))
-        # The engine gives roots, which may be equal where the squares are not.
-        squared = np.zeros(found.shape)
-        for axis in range(queries.shape[1]):
-            squared += np.square(vectors[found, axis].astype(np.float64) - queries[:, axis, None])
-        return ids[found], squared
-
-    best = Nearest(len(queries), k, id_type)
-    for ids, squared in in_parallel(search, filter(len, shards), _THREADS):
-        best.add(np.arange(len(queries)).repeat(ids.shape[1]), ids.ravel(), squared.ravel())
-    return best
-
-
-def _search(ids: np.ndarray, vectors: np.ndarray, queries: np.ndarray, k: int) -> np.ndarray:
-    """The rows of each query's first `k` vectors."""
-    ranks = np.empty(len(ids), np.uint32)
-    ranks[np.argsort(ids)] = np.arange(len(ids))
-    rows, distances = np.empty((len(queries), k), np.int64), np.empty((len(queries), k), np.float32)
-    index = _native.Index(inputs.from_memory(vectors), 1, ranks=ranks)
-    index.nearest(inputs.from_memory(queries), k, rows, distances, 1)
-    return rows
 
 
 def _scale_of(result: RowReader) -> np.ndarray:

@@ -22,3 +22,10 @@ class Nearest:
         firsts = order[np.searchsorted(queries[order], changed)[:, None] + np.arange(k)]
         self.ids[changed], self.squared[changed] = ids[firsts], squared[firsts]
         self.limits = self.squared[:, -1].copy()
+
+    def add_lists(self, ids: np.ndarray, squared: np.ndarray) -> None:
+        """The same for a row of points for every query, which is several times as fast."""
+        ids, squared = np.hstack([self.ids, ids.astype(self.ids.dtype)]), np.hstack([self.squared, squared])
+        firsts = np.lexsort((ids, squared), axis=1)[:, : self.ids.shape[1]]
+        self.ids, self.squared = (np.take_along_axis(each, firsts, axis=1) for each in (ids, squared))
+        self.limits = self.squared[:, -1].copy()

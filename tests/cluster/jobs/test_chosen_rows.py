@@ -184,6 +184,11 @@ def test_rows_that_a_job_is_without_are_nobodys_neighbours(cards, tmp_path):
     assert result.report["without"]["rows"] == len(TODAY) + len(PAST) - len(rest)
     assert not len(result.outliers(where={"card": frozen}))
     assert lists_in(result.score(late := batch(9, 50))) == brute_force(late, rest)
+    with (
+        pytest.MonkeyPatch.context() as patch
+    ):  # As for so many late points that the client indexes the job's.
+        patch.setattr("kestrel.cluster.storage.stored_batches._QUERIES_PER_NODE_MAX", 0)
+        assert lists_in(result.score(late)) == brute_force(late, rest)
     for where in ([], ["--here"]):
         cards.kestrel("verify", "thawed", *where)
     assert records.find(cards.etcd, "thawed").without is None

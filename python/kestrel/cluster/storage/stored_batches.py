@@ -24,6 +24,7 @@ from kestrel.errors import DataLostError, NotFoundError, UnavailableError
 from kestrel.io.drift import piece_in
 from kestrel.io.kept import joinable
 from kestrel.results.id_arrays import as_bits
+from kestrel.results.indexed_search import nearest_in
 from kestrel.results.nearest import Nearest
 from kestrel.results.reader import Among
 
@@ -33,6 +34,9 @@ _PIECES_AT_ONCE = 6
 _COORDS_MAX, _NEIGHBORS_MAX = 1 << 17, 1 << 15
 #: A search keeps each node busy for a second or so, and its answers are small. So more are asked at once than usual.
 _NODES_SEARCHING_AT_ONCE = 200
+#: A node compares each query with each of its points. With over so many queries for each node, it is quicker for the
+#: client to fetch the points and index them. See journal/designs/questions-on-the-nodes.md.
+_QUERIES_PER_NODE_MAX = 1500
 
 
 class _Place(NamedTuple):
@@ -136,7 +140,12 @@ class StoredBatches:
 
     def nearest(self, queries: np.ndarray, k: int) -> Nearest:
         """Does `RowReader.nearest`. The nodes read their shards once for each share of the queries that fits a request."""
-        found = Nearest(len(queries), k, id_type := wide_id_type(self._report))
+        places, id_type = self._places((), shards=True), wide_id_type(self._report)
+        if len(queries) > _QUERIES_PER_NODE_MAX * len(
+            {node for place in places for node in place.file.nodes}
+        ):
+            return nearest_in(in_parallel(self._points, places, 2), queries, k, id_type)
+        found = Nearest(len(queries), k, id_type)
         step = min(_COORDS_MAX // queries.shape[1], _NEIGHBORS_MAX // k)
 
         def search(some: slice, files: list[Held], left_out: dict[str, list[np.ndarray]]) -> None:
@@ -156,6 +165,12 @@ class StoredBatches:
             for start in range(0, len(queries), step):
                 search(slice(start, start + step), *group)
         return found
+
+    def _points(self, shard: _Place) -> pa.Table:
+        """`id` and `vector` of those of a shard's points that the job had."""
+        rows = table_in(shard.folder.fetch(shard.file), ["id", "vector"])
+        omission = self.left_out.of(shard.batch, shard.file)
+        return rows.filter(~omission.covers(rows["id"].to_numpy(), slice(len(rows)))) if omission else rows
 
     def _groups_of_shards(self) -> Iterator[tuple[list[Held], dict[str, list[np.ndarray]]]]:
         """The shards that have any of the job's points. Each group has the ids that it left out, by folder: as few as suit a request."""
