@@ -44,6 +44,8 @@ _COUNTED_ROWS_MIN = 16
 _PAIRS_BY_CHANCE = 14
 #: Longer even steps are more likely those of a clock.
 _COUNTER_STEP_MAX = 1000
+#: So are any steps over 1 under these names, as `_words` spells them.
+_LIKE_A_CLOCK = re.compile(r"(.*_)?(t|ts|time|timestamp|(milli)?seconds|ms|minutes)(_.*)?")
 #: A message lists this many names at most.
 _NAMES_SHOWN = 8
 _REMEDY = "drop it, name it in id_column or keep, or list all the features in vector_column"
@@ -228,14 +230,14 @@ def counters(features: Iterable[tuple[str, Any]]) -> tuple[str, ...]:
     for name, values in features:
         if len(values) < _COUNTED_ROWS_MIN or values.dtype.kind not in "biuf":
             return ()
-        if _counts_rows(values):
+        if _counts_rows(values, 1 if _LIKE_A_CLOCK.fullmatch(_words(name)) else _COUNTER_STEP_MAX):
             found.append(name)
         else:
             is_needless |= bool(values.min() != values.max())
     return tuple(found) if is_needless else ()
 
 
-def _counts_rows(values: Any) -> bool:
+def _counts_rows(values: Any, step_max: int) -> bool:
     """Whether these are whole numbers that are dealt out, each once, from any start and with one step.
 
     Then they leave no gap, or ascend mostly by single steps, or lie too densely to be distinct by chance.
@@ -257,7 +259,7 @@ def _counts_rows(values: Any) -> bool:
         return False
     if not (gaps := np.diff(np.sort(whole))).all():
         return False
-    if (step := np.gcd.reduce(gaps)) > _COUNTER_STEP_MAX:
+    if (step := np.gcd.reduce(gaps)) > step_max:
         return False
     rows, steps = len(values), gaps // step
     is_in_order = (np.diff(whole) > 0).all() and np.median(steps) == 1
