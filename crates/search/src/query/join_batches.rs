@@ -7,7 +7,7 @@ use super::join::Join;
 use super::probes::RUN;
 use crate::layout::{Matrix, order_queries};
 use crate::simd::Simd;
-use crate::sweep::{Groups, SWEPT_AT_ONCE};
+use crate::sweep::{Groups, Omitted, SWEPT_AT_ONCE};
 
 /// Fewer queries than this are searched in the order given, as finding their axes would cost more than sorting saves.
 const SORTED_QUERIES_MIN: usize = 2 * RUN;
@@ -17,12 +17,12 @@ pub(super) struct Batch<'a> {
     pub set: usize,
     pub rows: Vec<u32>,
     pub omitted: &'a [u32],
-    /// If it is swept: the sizes of its blocks, and `omitted` as bits.
-    pub swept: Option<(Vec<usize>, Arc<[u64]>)>,
+    /// If it is swept: the sizes of its blocks, and `omitted` as the sweep takes it.
+    pub swept: Option<(Vec<usize>, Arc<Omitted>)>,
 }
 
 impl<'a> Batch<'a> {
-    /// The batches of a set, with the swept ones first.
+    /// The batches of a set, with the swept ones first. `None` if cancelled.
     pub fn all_of<S: Simd>(
         simd: S,
         join: &Join,
@@ -30,16 +30,15 @@ impl<'a> Batch<'a> {
         set: usize,
         rows: Vec<u32>,
         omitted: &'a [u32],
-    ) -> Vec<Self> {
+    ) -> Option<Vec<Self>> {
         let (blocks, walked) = match groups {
-            Some(groups) => groups.blocks(simd, join.queries, join.balls, rows),
+            Some(groups) => groups.blocks(simd, join.queries, join.balls, rows, join.search.cancelled)?,
             None => (Vec::new(), rows),
         };
         let (rows_max, mut batches) = (batch_rows(0, join.queries.dim), Vec::<Self>::new());
-        if !blocks.is_empty() {
-            let mut bits = vec![0; omitted.last().map_or(0, |&last| last as usize / 64 + 1)];
-            omitted.iter().for_each(|&position| bits[position as usize / 64] |= 1 << (position % 64));
-            let (bits, count) = (Arc::<[u64]>::from(bits), blocks.iter().map(Vec::len).sum::<usize>());
+        if let Some(groups) = groups.filter(|_| !blocks.is_empty()) {
+            let (bits, count) =
+                (Arc::new(Omitted::new(groups, omitted)), blocks.iter().map(Vec::len).sum::<usize>());
             let rows_max = SWEPT_AT_ONCE.min(count.div_ceil(rayon::current_num_threads()));
             for block in blocks {
                 match batches.last_mut() {
@@ -65,7 +64,7 @@ impl<'a> Batch<'a> {
             let batch = |rows: &[u32]| Self { set, rows: rows.to_vec(), omitted, swept: None };
             batches.extend(Self::order_for_walk(simd, join, walked).chunks(size).map(batch));
         }
-        batches
+        Some(batches)
     }
 
     /// Consecutive queries share planes, which rule out more the nearer those queries lie to each other.

@@ -12,7 +12,7 @@ use super::{Batch, Search, Wanted, Worker};
 use crate::layout::Matrix;
 use crate::light::LaterCopies;
 use crate::lists::{RowWriter, Stripe};
-use crate::patch::Patch;
+use crate::patch::{Patch, patch_at};
 use crate::simd::{Simd, prefetch_row, vectorised};
 use crate::{Leads, Lists, ROUND_UP};
 
@@ -60,7 +60,7 @@ impl Scouting<'_> {
 /// The least squared distance to the owner's vector at a position, given that to its centre.
 #[inline]
 pub(super) fn least_squared(patches: &[Patch], position: u32, squared: f64) -> f64 {
-    patches[patches.partition_point(|patch| patch.positions.end <= position)].frame.least_squared(squared)
+    patch_at(patches, position).frame.least_squared(squared)
 }
 
 impl<'a> Search<'a> {

@@ -43,6 +43,7 @@ mod screen;
 mod seed;
 mod settle;
 mod shortlist;
+mod shortlisted;
 mod sieve;
 
 use std::ops::Range;
@@ -66,6 +67,7 @@ use probes::Probes;
 pub(crate) use product::Product;
 use queries::Queries;
 use scan::Scanner;
+pub(crate) use seed::KEEP_MAX as SEEDED_MAX;
 use shortlist::{FarQuery, Shortlists};
 
 /// Makes up for rounding in f64 sums of up to 4,096 squares (2⁻⁴¹), with plenty to spare.
@@ -86,6 +88,15 @@ pub(crate) enum Batch<'a> {
     },
 }
 
+impl Batch<'_> {
+    pub fn len(&self) -> usize {
+        match self {
+            Self::Own { entries, .. } => entries.len(),
+            Self::Foreign { rows, .. } => rows.len(),
+        }
+    }
+}
+
 /// The positions whose neighbours are asked for. The first of the range has row 0.
 pub(crate) struct Wanted<'a> {
     pub positions: Range<u32>,
@@ -96,6 +107,12 @@ pub(crate) struct Wanted<'a> {
 impl<'a> Wanted<'a> {
     pub fn new(positions: Range<usize>, flags: Option<&'a [bool]>) -> Self {
         Self { positions: positions.start as u32..positions.end as u32, flags }
+    }
+
+    /// The row of an entry's first wanted copy.
+    #[inline(always)]
+    pub fn row_of(&self, points: Matrix, entry: u32) -> Option<u32> {
+        Some(self.among(points, entry).next()? - self.positions.start)
     }
 
     /// The wanted positions among the copies of an entry.
@@ -118,6 +135,13 @@ pub(crate) fn batch_rows(k: usize, dim: usize) -> usize {
 pub(crate) struct Progress {
     pub asked: AtomicUsize,
     pub answered: AtomicUsize,
+}
+
+impl Progress {
+    pub fn clear(&self) {
+        self.answered.store(0, Relaxed);
+        self.asked.store(0, Relaxed);
+    }
 }
 
 /// What all the threads of a search share.
@@ -166,7 +190,7 @@ impl<'a> Search<'a> {
 }
 
 /// What `answer` gives for each batch. It is lent a worker, of which each thread makes about one. `None` if it ever gives that.
-fn with_workers<B: Sync, W: Send, T: Send>(
+pub(crate) fn with_workers<B: Sync, W: Send, T: Send>(
     batches: &[B],
     new_worker: impl Fn() -> W + Sync,
     answer: impl Fn(&mut W, &B) -> Option<T> + Sync,
@@ -222,7 +246,7 @@ impl<'a> Worker<'a> {
                 vectorised!(simd, self.queries.load(simd, queries, rows));
                 let limit = |query: usize| limits_squared[rows[query] as usize];
                 vectorised!(simd, self.shortlists.reset(k, &self.queries.vectors, limit));
-                self.visit_patches(simd, None)?;
+                self.visit_patches(simd, None, |_| false)?;
                 let mut writer = RowWriter::new(k, stripes);
                 vectorised!(simd, {
                     for (query, &row) in rows.iter().enumerate() {
@@ -241,13 +265,19 @@ impl<'a> Worker<'a> {
         // A point finds itself too.
         vectorised!(simd, self.shortlists.reset(k + 1, &self.queries.vectors, |_| f64::INFINITY));
         vectorised!(simd, seed::from_home(simd, self, &self.search.patches[home], entries));
-        self.visit_patches(simd, Some(home))
+        let partners = self.search.partners;
+        self.visit_patches(simd, Some(home), |patch| partners.are(home, patch))
     }
 
     /// Offers the shortlists every point that may be within reach: `home` first, then outwards, but
-    /// for its partners.
-    fn visit_patches<S: Simd>(&mut self, simd: S, home: Option<usize>) -> Option<()> {
-        let Search { patches, partners, cancelled, .. } = self.search;
+    /// for the patches that are skipped.
+    fn visit_patches<S: Simd>(
+        &mut self,
+        simd: S,
+        home: Option<usize>,
+        skips: impl Fn(usize) -> bool,
+    ) -> Option<()> {
+        let Search { patches, cancelled, .. } = self.search;
         self.sieved.clear();
         let reaches = self.shortlists.reaches();
         vectorised!(simd, self.queries.fit_hulls(0..reaches.len(), reaches));
@@ -258,7 +288,7 @@ impl<'a> Worker<'a> {
             if cancelled() {
                 return None;
             }
-            if home.is_none_or(|home| patch != home && !partners.are(home, patch)) {
+            if Some(patch) != home && !skips(patch) {
                 self.visit(simd, patch);
             }
         }

@@ -17,7 +17,8 @@ use crate::simd::{Floats, Ints, LANES, Simd, merge_into};
 const LEAVES: usize = 4;
 /// Buckets filled side by side, so that no sum waits for its own last term.
 const TOGETHER: usize = 8;
-const KEEP_MAX: usize = 40;
+/// The most points that a seeded query may keep, itself included.
+pub(crate) const KEEP_MAX: usize = 40;
 
 #[inline(always)]
 pub(super) fn from_home<S: Simd>(simd: S, worker: &mut Worker, home: &Patch, entries: &[u32]) {

@@ -314,6 +314,11 @@ impl Simd for Avx2 {
     }
 
     #[inline(always)]
+    fn max_shorts(self, a: Shorts, b: Shorts) -> Shorts {
+        unsafe { cast(_mm256_max_epi16(cast(a), cast(b))) }
+    }
+
+    #[inline(always)]
     fn dot_shorts(self, sums: Shorts, unsigned: Shorts, signed: Shorts) -> Shorts {
         unsafe {
             cast(opaque(_mm256_add_epi16(cast(sums), _mm256_maddubs_epi16(cast(unsigned), cast(signed)))))

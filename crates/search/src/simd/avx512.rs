@@ -112,6 +112,7 @@ impl Simd for Avx512 {
         greatest(a: Floats) -> f32;
         splat_word(word: i32) -> Shorts;
         add_shorts(a: Shorts, b: Shorts) -> Shorts;
+        max_shorts(a: Shorts, b: Shorts) -> Shorts;
         dot_shorts(sums: Shorts, unsigned: Shorts, signed: Shorts) -> Shorts;
         both_below(values: [Shorts; 2], limits: [Shorts; 2]) -> u32;
         transpose_shorts(rows: [&Shorts; LANES]) -> [Shorts; LANES];

@@ -471,6 +471,12 @@ pub trait Simd: Copy + Send + Sync {
         Shorts(from_fn(|lane| a.0[lane].wrapping_add(b.0[lane])))
     }
 
+    /// The greater of each lane.
+    #[inline(always)]
+    fn max_shorts(self, a: Shorts, b: Shorts) -> Shorts {
+        Shorts(from_fn(|lane| a.0[lane].max(b.0[lane])))
+    }
+
     /// `sums` plus the dot product of each lane's two unsigned bytes with its two signed ones, which must
     /// fit an `i16`; the sum wraps.
     #[inline(always)]

@@ -75,7 +75,7 @@ fn every_operation<S: Simd>(simd: S, floats: &[Floats; LANES], ints: [Ints; 3], 
     let of_shorts = (
         (shorts, simd.widen(shorts[3]), simd.greatest(a), simd.transpose_shorts(rows.each_ref())),
         simd.both_below([shorts[0], shorts[1]], [shorts[2], simd.splat_word(x.0[0])]),
-        simd.add_shorts(shorts[0], shorts[3]),
+        (simd.add_shorts(shorts[0], shorts[3]), simd.max_shorts(shorts[0], shorts[3])),
         simd.dot_shorts(shorts[3], shorts[0], bytemuck::cast::<_, [Shorts; 2]>(signed.0)[0]),
     );
     format!(

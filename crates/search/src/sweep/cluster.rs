@@ -10,7 +10,8 @@
 use super::space::{AXES_MAX, RANGE, Space};
 use crate::layout::Matrix;
 use crate::simd::{
-    Floats, LANES, Lanes, Shorts, Simd, first_lanes, fold_lanes, gather_tile, prefetch_row, unrolled,
+    Floats, LANES, Lanes, Shorts, Simd, first_lanes, fold_lanes, gather_tile, pair, prefetch_row,
+    specialised, unrolled,
 };
 
 /// The most members.
@@ -48,6 +49,7 @@ pub(super) fn dots<S: Simd>(
     sums
 }
 
+#[derive(Clone)]
 pub(super) struct Cluster {
     /// How many members there are. Spare lanes repeat the last.
     pub count: usize,
@@ -132,6 +134,16 @@ impl Cluster {
         (Self { count: rows.len(), centre, scale, radius, tile_radii, tiles }, errors)
     }
 
+    /// The distance between its centre and another's.
+    #[inline(always)]
+    pub fn apart<S: Simd>(&self, simd: S, other: &Self) -> f32 {
+        let mut norms = simd.splat(0.0);
+        for (&from, &to) in self.centre.iter().zip(&other.centre) {
+            norms = simd.mul_add(simd.sub(to, from), simd.sub(to, from), norms);
+        }
+        fold_lanes(norms, |a, b| a + b).sqrt()
+    }
+
     /// How many tiles there are.
     #[inline(always)]
     pub fn len(&self) -> usize {
@@ -159,6 +171,19 @@ impl Cluster {
         }
         rows
     }
+}
+
+/// Each of the first `count` members' words, raised and in both halves, given a cluster's [rows](Cluster::rows).
+#[inline(always)]
+pub(super) fn raise(rows: &[Shorts], words: usize, count: usize) -> Vec<i32> {
+    let mut raised = vec![0; count * words];
+    specialised!(words in [10], for (row, raised) in rows.chunks_exact((words + 2).div_ceil(LANES)).zip(raised.chunks_exact_mut(words)) {
+        for (raised, bytes) in raised.iter_mut().zip(bytemuck::cast_slice::<_, [u8; 2]>(row)) {
+            let word = i32::from(u16::from_ne_bytes(bytes.map(|byte| byte.wrapping_add(BYTE_MAX as u8))));
+            *raised = pair(word, word);
+        }
+    });
+    raised
 }
 
 /// What each member of a cluster adds to the distance within which a pair may match: *forwards*, and in *reverse*.
@@ -197,6 +222,12 @@ impl Reaches {
         }
         let total = |lanes| fold_lanes(lanes, |a, b| a + b);
         self.usual = [0, 1].map(|way| total(sums[way]) / total(counts[way]).max(1.0));
+    }
+
+    /// Whether any member takes part in reverse.
+    #[inline(always)]
+    pub fn has_reverse(&self) -> bool {
+        self.shells[1].0[0] >= 0.0
     }
 
     /// Whether a member takes any part.

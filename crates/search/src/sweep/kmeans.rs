@@ -7,6 +7,7 @@ use rayon::prelude::*;
 
 use super::cluster::MEMBERS_MAX;
 use super::space::{Space, TOGETHER, weighted_sums};
+use crate::Cancelled;
 use crate::layout::{Matrix, sample};
 use crate::simd::{
     Floats, LANES, Simd, TUNED_DIM, fold_lanes, gather_tile, prefetch_row, specialised, vectorised,
@@ -36,6 +37,7 @@ pub(super) struct KMeans<'a, S> {
     pub vectors: Matrix<'a>,
     /// The mean rows in a cluster.
     pub size: usize,
+    pub cancelled: Cancelled<'a>,
 }
 
 /// For each of some centres, the count of its rows, and the sum of their differences from the space's origin.
@@ -46,12 +48,18 @@ struct Sums {
 
 impl<S: Simd> KMeans<'_, S> {
     /// Clusters of 1 to [`MEMBERS_MAX`] rows, those in which near ones mostly follow each other. The rows of each descend
-    /// roughly by their distance from its centre plus their `reach`, in units.
-    pub fn run(self, rows: Vec<u32>, passes: usize, reach: impl Fn(u32) -> f32 + Sync) -> Vec<Vec<u32>> {
+    /// roughly by their distance from its centre plus their `reach`, in units. `None` if cancelled.
+    pub fn run(
+        self,
+        rows: Vec<u32>,
+        passes: usize,
+        reach: impl Fn(u32) -> f32 + Sync,
+    ) -> Option<Vec<Vec<u32>>> {
         let mut clusters = self.split(rows, (OVERSIZE * self.size as f64) as usize);
         let mut centres: Vec<f32> = clusters.par_iter().flat_map_iter(|rows| self.mean(rows)).collect();
         let mut nearby = Vec::new();
         for pass in 0..if clusters.len() > 1 { passes } else { 0 } {
+            (!(self.cancelled)()).then_some(())?;
             if pass % NEARBY_PASSES == 0 {
                 nearby = self.nearby(&centres);
             }
@@ -63,7 +71,7 @@ impl<S: Simd> KMeans<'_, S> {
             parts.map(|rows| self.outermost_first(&rows, OUTLYING_RATIO, &reach)).unzip();
         let outliers = self.split(outliers.concat(), most).into_par_iter();
         clusters.par_extend(outliers.map(|rows| self.outermost_first(&rows, f32::MAX, &reach).0));
-        clusters
+        (!(self.cancelled)()).then_some(clusters)
     }
 
     /// Parts of at most `most` rows, none empty.

@@ -45,12 +45,16 @@
 //! after losing 2, `ROUNDING · size²` and that share of the least `G`. An `F` below the range becomes the least `i16`, which every sum passes.
 //! The product less `G` can wrap only if it is below that range, and so below any `F` that is in it. That lets a needless pair pass, and no more.
 
+use std::borrow::Cow;
+
 use super::cluster::{
     BYTE_MAX, Cluster, Image, MEMBERS_MAX, NEVER, ROUNDING, Reaches, SCALE_MIN, dots, scale_for,
 };
+use super::groups::Group;
 use super::space::AXES_MAX;
-use super::{Block, Group};
-use crate::simd::{Floats, Ints, LANES, Lanes, Shorts, Simd, fold_lanes, pair, set_bits, specialised};
+use crate::simd::{
+    Floats, Ints, LANES, Lanes, Shorts, Simd, fold_lanes, pair, set_bits, specialised, vectorised,
+};
 
 const TILES_MAX: usize = MEMBERS_MAX / LANES;
 const WORDS_MAX: usize = AXES_MAX / 2;
@@ -67,6 +71,24 @@ const HANDICAP_MAX: f32 = 24_000.0;
 
 /// Room for a value of each member, and for what [`Simd::compress`] writes past the last.
 type List = [i32; MEMBERS_MAX + LANES];
+
+/// Where more than one test in so many is a hit, a branch for hits costs more than storing every result.
+const TESTS_PER_COMMON_HIT: usize = 40;
+/// Pairs are handed over once there are so many.
+const PAIRS_MAX: usize = 512;
+/// They are never more than this.
+pub(super) const PAIRS_ROOM: usize = PAIRS_MAX + LANES;
+
+/// A cluster in the role of the queries.
+pub(super) struct Block<'a> {
+    pub cluster: Cow<'a, Cluster>,
+    /// See [`raise`](super::cluster::raise).
+    pub raised: Vec<i32>,
+    pub reaches: Reaches,
+}
+
+/// Takes some pairs of a block's member and a group's. It may abandon members of the block, whose reaches it is lent.
+pub(super) type Found<'a> = &'a mut dyn FnMut(&[[u16; 2]], &mut Reaches);
 
 /// One thread's room for a sweep.
 #[derive(Clone, Copy, bytemuck::Zeroable)]
@@ -95,6 +117,7 @@ pub(super) struct Sweep {
     limits: [[Ints; TILES_MAX]; 2],
     /// Queries that have passed with some point of the tile in hand, and the lanes that failed.
     hits: [[u32; 2]; MEMBERS_MAX],
+    pairs: [[u16; 2]; PAIRS_ROOM],
 }
 
 /// The line between two clusters.
@@ -119,47 +142,72 @@ struct Terms {
 }
 
 impl Sweep {
-    /// Calls `found` with a member of the block and a point's position for each pair that (1) holds for, and for a few more.
-    /// If it returns false, the query is abandoned.
-    #[inline(always)]
+    /// Gives `found` each pair that (1) holds for, once, and a few more.
     pub fn run<S: Simd>(
         &mut self,
         simd: S,
         words: usize,
         block: &mut Block,
-        (group, reaches): (&Group, &Reaches),
-        found: &mut impl FnMut(usize, u32) -> bool,
+        points: (&Group, &Reaches),
+        found: Found,
     ) {
-        let Some(line) = self.draw_line(simd, words, block, (group, reaches)) else { return };
+        let Some(line) = vectorised!(simd, self.draw_line(simd, words, block, points)) else { return };
+        if block.reaches.has_reverse() && points.1.has_reverse() {
+            vectorised!(simd, self.run_ways::<S, 2>(simd, words, line, block, points, found));
+        } else {
+            vectorised!(simd, self.run_ways::<S, 1>(simd, words, line, block, points, found));
+        }
+    }
+
+    /// With one way, all that is about the reverse is left out, or is [`NEVER`].
+    #[inline(always)]
+    fn run_ways<S: Simd, const WAYS: usize>(
+        &mut self,
+        simd: S,
+        words: usize,
+        line: Line,
+        block: &mut Block,
+        (group, reaches): (&Group, &Reaches),
+        found: Found,
+    ) {
         specialised!(words in [8, 10, 12], {
             let Some(([query_tiles, point_tiles], fronts)) =
-                self.project_both(simd, words, line, block, (group, reaches))
+                self.project_both::<S, WAYS>(simd, words, line, block, (group, reaches))
             else {
                 return;
             };
-            let count = self.sort_points(simd, point_tiles, line.gap, fronts, USUAL_SHARE * block.reaches.usual[0], (&group.rows, (words + 2).div_ceil(LANES)));
+            let count = self.sort_points::<S, WAYS>(simd, point_tiles, line.gap, fronts, USUAL_SHARE * block.reaches.usual[0], (&group.rows, (words + 2).div_ceil(LANES)));
             if count == 0 {
                 return;
             }
             let t = ((block.reaches.usual[1] + line.slack) / reaches.usual[1].max(SCALE_MIN)).clamp(1e-3, 1e3);
             let terms = Terms { line, per_square: 0.5 / (block.cluster.scale * group.cluster.scale), t };
-            let best = self.make_tiles(simd, words, count, terms, (group, reaches));
-            let mut active = self.list_queries(simd, words, query_tiles, terms, best, block);
+            let best = self.make_tiles::<S, WAYS>(simd, words, count, terms, (group, reaches));
+            let mut active = self.list_queries::<S, WAYS>(simd, words, query_tiles, terms, best, block);
+            let (mut pairs, mut hits_are_common) = (0, false);
             for tile in 0..count.div_ceil(LANES) {
                 if active == 0 {
                     break;
                 }
-                let hits = self.test(simd, words, tile, active, best, &block.raised);
+                let hits = match hits_are_common {
+                    true => self.test::<S, WAYS, true>(simd, words, tile, active, best, &block.raised),
+                    false => self.test::<S, WAYS, false>(simd, words, tile, active, best, &block.raised),
+                };
+                hits_are_common = hits * TESTS_PER_COMMON_HIT > active + TESTS_PER_COMMON_HIT;
                 for &[query, failed] in &self.hits[..hits] {
                     let places = set_bits(!failed & 0x5555_5555).map(|bit| tile * LANES + bit / 2);
-                    let query = query as usize;
                     for place in places.take_while(|&place| place < count) {
-                        if block.reaches.has(query) && !found(query, group.positions[self.order[place] as usize]) {
-                            block.reaches.abandon(query);
-                        }
+                        self.pairs[pairs] = [query as u16, self.order[place] as u16];
+                        pairs += 1;
+                    }
+                    if pairs >= PAIRS_MAX {
+                        found(&self.pairs[..std::mem::take(&mut pairs)], &mut block.reaches);
                     }
                 }
-                active = self.keep_reaching(simd, active, needed(line.gap, self.fronts[tile + 1]));
+                active = self.keep_reaching::<S, WAYS>(simd, active, needed(line.gap, self.fronts[tile + 1]));
+            }
+            if pairs > 0 {
+                found(&self.pairs[..pairs], &mut block.reaches);
             }
         })
     }
@@ -220,7 +268,7 @@ impl Sweep {
     /// Projects those shells of each side that may reach the other's front. Returns how many tiles those are, and their fronts,
     /// for the queries and for the points. `None` if the fronts do not meet.
     #[inline(always)]
-    fn project_both<S: Simd>(
+    fn project_both<S: Simd, const WAYS: usize>(
         &mut self,
         simd: S,
         words: usize,
@@ -228,22 +276,22 @@ impl Sweep {
         block: &Block,
         (group, reaches): (&Group, &Reaches),
     ) -> Option<([usize; 2], [[f32; 2]; 2])> {
-        let (queries, points) = ((&block.cluster, &block.reaches), (&group.cluster, reaches));
+        let (queries, points) = ((&*block.cluster, &block.reaches), (&group.cluster, reaches));
         let per_dot = line.norm.sqrt().recip();
         let outer = group.cluster.shell_start(OUTER_SHELLS);
-        let seen = self.project::<S, 1>(simd, words, points, -per_dot, 0..outer, [NEVER; 2]);
+        let seen = self.project::<S, WAYS, 1>(simd, words, points, -per_dot, 0..outer, [NEVER; 2]);
         let bound = [0, 1].map(|way| seen[way].max(reaches.shells[way].0[OUTER_SHELLS]));
-        let query_tiles = tiles_reaching(simd, queries, needed(line.gap, bound));
-        let front = self.project::<S, 0>(simd, words, queries, per_dot, 0..query_tiles, [NEVER; 2]);
+        let query_tiles = tiles_reaching::<S, WAYS>(simd, queries, needed(line.gap, bound));
+        let front = self.project::<S, WAYS, 0>(simd, words, queries, per_dot, 0..query_tiles, [NEVER; 2]);
         let least = needed(line.gap, front);
-        let point_tiles = tiles_reaching(simd, points, least).max(outer);
-        let seen = self.project::<S, 1>(simd, words, points, -per_dot, outer..point_tiles, seen);
+        let point_tiles = tiles_reaching::<S, WAYS>(simd, points, least).max(outer);
+        let seen = self.project::<S, WAYS, 1>(simd, words, points, -per_dot, outer..point_tiles, seen);
         (seen[0] > least[0] || seen[1] > least[1]).then_some(([query_tiles, point_tiles], [front, seen]))
     }
 
     /// Finds how far ahead some tiles of a side are, and returns the front of those and of `front`.
     #[inline(always)]
-    fn project<S: Simd, const SIDE: usize>(
+    fn project<S: Simd, const WAYS: usize, const SIDE: usize>(
         &mut self,
         simd: S,
         words: usize,
@@ -267,7 +315,7 @@ impl Sweep {
                 *kept = along;
             }
             let along = simd.widen(along);
-            for way in 0..2 {
+            for way in 0..WAYS {
                 ahead[way] = simd.mul_add(along, factor, reaches[way]);
                 front[way] = simd.max(front[way], ahead[way]);
             }
@@ -277,10 +325,16 @@ impl Sweep {
 
     /// Lists those of a side's first `tiles` in which a member is more than `least` ahead, and counts them.
     #[inline(always)]
-    fn mark<S: Simd>(&mut self, simd: S, side: usize, tiles: usize, least: [f32; 2]) -> usize {
+    fn mark<S: Simd, const WAYS: usize>(
+        &mut self,
+        simd: S,
+        side: usize,
+        tiles: usize,
+        least: [f32; 2],
+    ) -> usize {
         let mut count = 0;
         for (ahead, tile) in self.ahead[side][..tiles].iter().zip(0..) {
-            let mask = either_above(simd, *ahead, least);
+            let mask = either_above::<S, WAYS>(simd, *ahead, least);
             self.marked[count % TILES_MAX] = tile << 16 | u32::from(mask);
             count += usize::from(mask != 0);
         }
@@ -289,7 +343,7 @@ impl Sweep {
 
     /// Orders the points that reach the queries' front as a query with the `usual` forward reach would meet them, and counts them.
     #[inline(always)]
-    fn sort_points<S: Simd>(
+    fn sort_points<S: Simd, const WAYS: usize>(
         &mut self,
         simd: S,
         tiles: usize,
@@ -301,11 +355,13 @@ impl Sweep {
         let (least, mut count) = (needed(gap, queries), 0);
         let (first, last) = ((points[0] + usual).max(points[1]), (least[0] + usual).min(least[1]));
         let per_length = simd.splat(BUCKETS as f32 / (first - last).max(SCALE_MIN));
-        let marked = self.mark(simd, 1, tiles, least);
+        let marked = self.mark::<S, WAYS>(simd, 1, tiles, least);
         for &marked in &self.marked[..marked] {
             let (tile, mask) = ((marked >> 16) as usize % TILES_MAX, marked as u16);
             let [forward, reverse] = self.ahead[1][tile];
-            let behind = simd.sub(simd.splat(first), simd.max(simd.add(forward, simd.splat(usual)), reverse));
+            let forward = simd.add(forward, simd.splat(usual));
+            let behind =
+                simd.sub(simd.splat(first), if WAYS == 1 { forward } else { simd.max(forward, reverse) });
             let buckets =
                 simd.truncate(simd.min(simd.mul(behind, per_length), simd.splat(BUCKETS as f32 - 1.0)));
             let members = simd.add_ints(Ints::INDICES, simd.splat_int((tile * LANES) as i32));
@@ -334,7 +390,7 @@ impl Sweep {
 
     /// Makes tiles of the first `count` points in order, and returns the greatest `−G` in each way.
     #[inline(always)]
-    fn make_tiles<S: Simd>(
+    fn make_tiles<S: Simd, const WAYS: usize>(
         &mut self,
         simd: S,
         words: usize,
@@ -345,7 +401,7 @@ impl Sweep {
         let (Terms { line, per_square, t }, scale) = (terms, group.cluster.scale);
         let (tiles, width) = (count.div_ceil(LANES), (words + 2).div_ceil(LANES));
         let order = &self.order.as_chunks::<LANES>().0[..tiles];
-        for (Lanes(radii), members) in self.radii.iter_mut().zip(order) {
+        for (Lanes(radii), members) in self.radii.iter_mut().zip(order).filter(|_| WAYS == 2) {
             for (radius, &member) in radii.iter_mut().zip(members) {
                 *radius = reaches.tiles[member as usize / LANES][1].0[member as usize % LANES];
             }
@@ -363,18 +419,21 @@ impl Sweep {
                 columns.copy_from_slice(&simd.transpose_shorts(rows)[..count]);
             }
             let along = simd.widen(dots(simd, tile[words], |at| self.line[at], &tile[..words]));
-            let (ahead, radii) = (simd.mul(along, to_length), self.radii[number]);
-            self.fronts[number] = [simd.greatest(ahead), simd.greatest(simd.add(ahead, radii))];
+            let ahead = simd.mul(along, to_length);
             let forward = simd.mul_add(
                 simd.widen(tile[words + 1]),
                 simd.splat(of_norm),
                 simd.mul(along, simd.splat(of_along)),
             );
-            let radii = simd.max(radii, simd.splat(0.0));
-            let credits =
-                [forward, simd.mul_add(simd.mul(radii, radii), simd.splat((1.0 + t) * per_square), forward)];
-            best = [simd.max(best[0], credits[0]), simd.max(best[1], credits[1])];
-            self.credits[number] = credits;
+            self.fronts[number] = [simd.greatest(ahead), NEVER];
+            (self.credits[number][0], best[0]) = (forward, simd.max(best[0], forward));
+            if WAYS == 2 {
+                self.fronts[number][1] = simd.greatest(simd.add(ahead, self.radii[number]));
+                let radii = simd.max(self.radii[number], simd.splat(0.0));
+                let reverse =
+                    simd.mul_add(simd.mul(radii, radii), simd.splat((1.0 + t) * per_square), forward);
+                (self.credits[number][1], best[1]) = (reverse, simd.max(best[1], reverse));
+            }
         }
         let mut later = [NEVER; 2];
         self.fronts[tiles] = later;
@@ -387,7 +446,7 @@ impl Sweep {
 
     /// Lists the queries that reach the points' front, gives them their limits, and counts them.
     #[inline(always)]
-    fn list_queries<S: Simd>(
+    fn list_queries<S: Simd, const WAYS: usize>(
         &mut self,
         simd: S,
         words: usize,
@@ -402,14 +461,14 @@ impl Sweep {
             (line.step * line.step * line.norm - ROUNDING * line.size * line.size) * per_square - 2.0;
         let starts = best.map(|best| shared - best - ROUNDING * best.abs());
         let of_reach = [-per_square, -(1.0 + t.recip()) * per_square];
-        let (marked, mut count) = (self.mark(simd, 0, tiles, needed(line.gap, self.fronts[0])), 0);
+        let (marked, mut count) = (self.mark::<S, WAYS>(simd, 0, tiles, needed(line.gap, self.fronts[0])), 0);
         for &marked in &self.marked[..marked] {
             let (tile, mask) = ((marked >> 16) as usize % TILES_MAX, marked as u16);
             let norms = simd.widen(block.cluster.tiles[tile * (words + 2) + words + 1]);
             let along = simd.mul(simd.widen(self.along[tile]), simd.splat(of_along));
             let own = simd.mul_add(norms, simd.splat(of_norm), along);
             simd.compress_numbers(mask, (tile * LANES) as i32, &mut self.active[2][count..]);
-            for way in 0..2 {
+            for way in 0..WAYS {
                 simd.compress(mask, self.ahead[0][tile][way].as_ints(), &mut self.active[way][count..]);
                 let reach = simd
                     .max(simd.add(block.reaches.tiles[tile][way], simd.splat(line.slack)), simd.splat(0.0));
@@ -429,7 +488,7 @@ impl Sweep {
 
     /// Tests a tile against the first `active` queries, whose words are `raised`, and counts the hits.
     #[inline(always)]
-    fn test<S: Simd>(
+    fn test<S: Simd, const WAYS: usize, const HITS_ARE_COMMON: bool>(
         &mut self,
         simd: S,
         words: usize,
@@ -439,7 +498,7 @@ impl Sweep {
         raised: &[i32],
     ) -> usize {
         let mut credits = [Shorts::default(); 2];
-        for (way, credits) in credits.iter_mut().enumerate() {
+        for (way, credits) in credits.iter_mut().enumerate().take(WAYS) {
             let below = simd.sub(self.credits[number][way], simd.splat(best[way]));
             *credits = simd.narrow(simd.truncate(simd.max(below, simd.splat(-HANDICAP_MAX))));
         }
@@ -453,11 +512,17 @@ impl Sweep {
         held[..words].copy_from_slice(&tile[..words]);
         for &query in queries {
             let query = query as usize % MEMBERS_MAX;
-            let row = &raised[query * words..][..words];
+            let row = &raised[query * words..query * words + words];
             let sums = dots(simd, start, |at| simd.splat_word(row[at]), &held[..words]);
-            let limits = [simd.splat_word(limits[0][query]), simd.splat_word(limits[1][query])];
-            let failed = simd.both_below([sums, simd.add_shorts(sums, to_reverse)], limits);
-            if failed != u32::MAX {
+            let (forward, reverse) = (simd.splat_word(limits[0][query]), simd.splat_word(limits[1][query]));
+            let failed = match WAYS {
+                1 => simd.both_below([sums; 2], [forward; 2]),
+                _ => simd.both_below([sums, simd.add_shorts(sums, to_reverse)], [forward, reverse]),
+            };
+            if HITS_ARE_COMMON {
+                hits[count % MEMBERS_MAX] = [query as u32, failed];
+                count += usize::from(failed != u32::MAX);
+            } else if failed != u32::MAX {
                 std::hint::cold_path();
                 hits[count % MEMBERS_MAX] = [query as u32, failed];
                 count += 1;
@@ -468,18 +533,24 @@ impl Sweep {
 
     /// Keeps those of the first `active` queries that are more than `least` ahead, and counts them.
     #[inline(always)]
-    fn keep_reaching<S: Simd>(&mut self, simd: S, active: usize, least: [f32; 2]) -> usize {
+    fn keep_reaching<S: Simd, const WAYS: usize>(
+        &mut self,
+        simd: S,
+        active: usize,
+        least: [f32; 2],
+    ) -> usize {
         let mut count = 0;
         for first in (0..active).step_by(LANES) {
             let mut values = [Ints::default(); 3];
-            for (values, list) in values.iter_mut().zip(&self.active) {
-                values.0.copy_from_slice(&list[first..][..LANES]);
+            for list in (0..WAYS).chain([2]) {
+                values[list].0.copy_from_slice(&self.active[list][first..][..LANES]);
             }
-            let mask = either_above(simd, [values[0].as_floats(), values[1].as_floats()], least)
+            let mask = either_above::<S, WAYS>(simd, [values[0].as_floats(), values[1].as_floats()], least)
                 & crate::simd::first_lanes(active - first);
-            for (&values, list) in values.iter().zip(&mut self.active) {
+            for (&values, list) in values.iter().zip(&mut self.active).take(WAYS) {
                 simd.compress(mask, values, &mut list[count..]);
             }
+            simd.compress(mask, values[2], &mut self.active[2][count..]);
             count += mask.count_ones() as usize;
         }
         count
@@ -489,13 +560,9 @@ impl Sweep {
 /// False if no pair can match, given that no point has a longer reach than `reach_max`.
 #[inline(always)]
 pub(super) fn may_meet<S: Simd>(simd: S, block: &Block, group: &Group, reach_max: f32) -> bool {
-    let mut norms = simd.splat(0.0);
-    for (&from, &to) in block.cluster.centre.iter().zip(&group.cluster.centre) {
-        norms = simd.mul_add(simd.sub(to, from), simd.sub(to, from), norms);
-    }
     let [forward, reverse] = [0, 1].map(|way| block.reaches.shells[way].0[0]);
     let span = forward.max(reverse + reach_max) + group.cluster.radius + group.error;
-    total(norms).sqrt() <= span * (1.0 + ROUNDING)
+    block.cluster.apart(simd, &group.cluster) <= span * (1.0 + ROUNDING)
 }
 
 /// How far a member must be ahead, in each way, to reach the other side's front.
@@ -505,14 +572,19 @@ fn needed(gap: f32, front: [f32; 2]) -> [f32; 2] {
 }
 
 #[inline(always)]
-fn either_above<S: Simd>(simd: S, values: [Floats; 2], least: [f32; 2]) -> u16 {
-    simd.above(values[0], simd.splat(least[0])) | simd.above(values[1], simd.splat(least[1]))
+fn either_above<S: Simd, const WAYS: usize>(simd: S, values: [Floats; 2], least: [f32; 2]) -> u16 {
+    let forward = simd.above(values[0], simd.splat(least[0]));
+    if WAYS == 1 { forward } else { forward | simd.above(values[1], simd.splat(least[1])) }
 }
 
 /// How many tiles have all the members that could be more than `least` ahead.
 #[inline(always)]
-fn tiles_reaching<S: Simd>(simd: S, (cluster, reaches): (&Cluster, &Reaches), least: [f32; 2]) -> usize {
-    cluster.shell_start(either_above(simd, reaches.shells, least).count_ones() as usize)
+fn tiles_reaching<S: Simd, const WAYS: usize>(
+    simd: S,
+    (cluster, reaches): (&Cluster, &Reaches),
+    least: [f32; 2],
+) -> usize {
+    cluster.shell_start(either_above::<S, WAYS>(simd, reaches.shells, least).count_ones() as usize)
 }
 
 #[inline(always)]

@@ -4,12 +4,22 @@
 #[allow(clippy::duplicate_mod)]
 mod shapes;
 
-use super::cluster::{MEMBERS_MAX, SCALE_MIN};
-use super::space::TOGETHER;
+mod nearest;
+
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+
+use rayon::prelude::*;
+
+use super::cluster::{BYTE_MAX, Cluster, MEMBERS_MAX, NEVER, ROUNDING, Reaches, SCALE_MIN};
+use super::groups::{EAGER, Group, SIZES, Sizes};
+use super::pair::Block;
+use super::space::{Space, TOGETHER};
 use super::*;
 use crate::index::matrix;
-use crate::simd::with_simd;
-use crate::{Index, Kernel, Omission, Points, ROUND_UP, squared_distance};
+use crate::layout::Matrix;
+use crate::query::{Join, Partners};
+use crate::simd::{LANES, Portable, Simd, with_simd};
+use crate::{Ball, Index, Kernel, Omission, Points, ROUND_UP, squared_distance};
 use shapes::{Random, SHAPES};
 
 fn unit(random: &mut Random) -> f32 {
@@ -37,6 +47,20 @@ fn cloud(random: &mut Random, rows: usize, dim: usize, flat: usize, [scale, offs
 
 fn space_of(vectors: Matrix, origin: &[f32], size: f64) -> Space {
     Space::new(vectors, origin, size, &Vec::from_iter((1..vectors.len() as u32).map(|row| [row - 1, row])))
+}
+
+/// Calls `found` with each query and position that a pair's sweep passes.
+fn sweep<S: Simd>(
+    simd: S,
+    space: &Space,
+    block: &mut Block,
+    points: (&Group, &Reaches),
+    found: &mut impl FnMut(usize, u32),
+) {
+    let mut each = |pairs: &[[u16; 2]], _: &mut Reaches| {
+        pairs.iter().for_each(|&[query, point]| found(query.into(), points.0.entries[usize::from(point)]));
+    };
+    Sweeper::default().sweep.run(simd, space.axes / 2, block, points, &mut each);
 }
 
 /// `centre + scale · bytes` of a member.
@@ -119,8 +143,8 @@ fn check_pairs(
         Block::new(simd, (&space, 0.0), vectors, &balls, &rows[0]),
         Group::new(simd, &space, vectors, rows[1].clone(), 0.0),
     ));
-    place(&mut block.cluster, &mut group.cluster, space.axes, apart);
-    let [queries, points] = [&block.cluster, &group.cluster]
+    place(block.cluster.to_mut(), &mut group.cluster, space.axes, apart);
+    let [queries, points] = [&*block.cluster, &group.cluster]
         .map(|cluster| Vec::from_iter((0..cluster.count).map(|member| decoded(cluster, space.axes, member))));
     let least = distance(&queries[0], &points[0]) * share;
     group.error = pick(random, &[0.0, 0.0, least as f32 / 4.0]);
@@ -130,9 +154,10 @@ fn check_pairs(
     for (point, &radius) in radii.iter().enumerate() {
         reaches.tiles[point / LANES][1].0[point % LANES] = stretched(radius.into());
     }
-    let mut wanted = Vec::new();
+    // Where no query takes part in reverse, the sweep leaves that way out.
+    let (mut wanted, ways) = (Vec::new(), if seed % 7 < 2 { 1 } else { 2 });
     for (query, vector) in queries.iter().enumerate() {
-        let way = random.below(2);
+        let way = random.below(ways);
         let lacking = |point: usize| {
             distance(vector, &points[point]) - f64::from(group.error + radii[point] * way as f32)
         };
@@ -145,13 +170,12 @@ fn check_pairs(
     let mut are_found = vec![false; wanted.len()];
     let mut found = |query: usize, position| {
         assert!(position != wanted[query] || !std::mem::replace(&mut are_found[query], true), "seed {seed}");
-        true
     };
     with_simd!(kernel, simd => {
         block.reaches.close(simd, &block.cluster);
         reaches.close(simd, &group.cluster);
         assert!(pair::may_meet(simd, &block, &group, stretched(least)), "seed {seed}");
-        Sweeper::default().sweep.run(simd, space.axes / 2, &mut block, (&group, &reaches), &mut found);
+        sweep(simd, &space, &mut block, (&group, &reaches), &mut found);
     });
     assert!(!are_found.contains(&false), "seed {seed} on {kernel:?}");
 }
@@ -207,11 +231,8 @@ fn candidates(queries: &[f32], points: &[f32], radius: f64) -> Vec<[usize; 2]> {
     let tiles = vec![[simd.splat(0.0), simd.splat(NEVER)]; group.cluster.len()];
     let (mut reaches, mut pairs) = (Reaches { tiles, ..Reaches::default() }, Vec::new());
     reaches.close(simd, &group.cluster);
-    let mut found = |query: usize, position: u32| {
-        pairs.push([query, position as usize]);
-        true
-    };
-    Sweeper::default().sweep.run(simd, space.axes / 2, &mut block, (&group, &reaches), &mut found);
+    let mut found = |query: usize, position: u32| pairs.push([query, position as usize]);
+    sweep(simd, &space, &mut block, (&group, &reaches), &mut found);
     pairs
 }
 
@@ -263,9 +284,8 @@ fn reaches_cover_the_balls_the_errors_and_the_blur() {
     let radii = Vec::from_iter(rows.iter().map(|_| length() as f32));
     let longest = radii.iter().copied().fold(0.0, f32::max).into();
     let wanted = Vec::from_iter(radii.iter().map(|&radius| units(radius.into())));
-    let (has_patch, groups) = (Vec::new(), vec![group]);
-    let groups = Groups { space, groups, has_patch, queries_min: 0, block_size: 0, block_scale_min: 0.0 };
-    let (mut sweeper, all, group) = (Sweeper::default(), Radii::new(&groups, &radii), &groups.groups[0]);
+    let groups = Groups { space, all: vec![group], has_patch: Vec::new(), size: 0, queries_min: 0 };
+    let (mut sweeper, all, group) = (Sweeper::default(), Radii::new(&groups, &radii), &groups.all[0]);
     sweeper.load(simd, &groups, group, (all.of(0, group), longest), &[]);
     for (point, &wanted) in wanted.iter().enumerate().filter(|(_, wanted)| **wanted > 0.0) {
         assert!(reach_of(&sweeper.reaches, point, 1) >= wanted, "point {point}");
@@ -322,17 +342,14 @@ fn check_join(seed: u64, points: &Points, queries: &[f32]) -> f64 {
                 "seed {seed}, query {query}, on {kernel:?}"
             );
         }
-        swept = index
-            .groups
-            .groups
-            .get()
-            .unwrap()
-            .iter()
-            .flat_map(|all| &all.groups)
-            .map(|group| group.cluster.count)
-            .sum();
+        swept =
+            groups_of(&index).iter().flat_map(|groups| &groups.all).map(|group| group.cluster.count).sum();
     }
     swept as f64 / points.len() as f64
+}
+
+fn groups_of(index: &Index) -> Option<&Groups> {
+    index.groups.get(Portable, (matrix(&index.points), &index.patches), 999, &|| false)
 }
 
 fn with_sizes(mut index: Index, sizes: Sizes) -> Index {
@@ -404,10 +421,7 @@ fn a_sweep_of_a_light_copy_finds_what_its_walk_does() {
             let copy = Index::light(owner.points().clone(), &owner.skeleton(), &owner.later_copies(), &blurs)
                 .unwrap();
             let copy = with_sizes(copy, sizes);
-            assert_eq!(
-                copy.groups.get(crate::simd::Portable, matrix(&copy.points), &copy.patches, 999).is_some(),
-                sizes.takes_flat
-            );
+            assert_eq!(groups_of(&copy).is_some(), sizes.takes_flat);
             copy.join(&queries, &balls, &radii, usize::MAX, &|| false).unwrap()
         });
         assert!((0..balls.len()).all(|query| swept.row(query) == walked.row(query)), "seed {seed}");
@@ -425,4 +439,38 @@ fn a_join_gives_up_once_it_has_too_many_matches_in_all() {
             |total| index.join_within((&queries, &balls), &[0.0; 2500], &[], [usize::MAX, total], &|| false);
         assert!(join(500 * 2500).is_some() && join(500 * 2500 - 1).is_none() && join(1000).is_none());
     }
+}
+
+/// No query has so many candidates that they are checked before its batch ends.
+#[test]
+fn a_join_gives_up_in_the_middle_of_a_batch() {
+    let mut queries = cloud(&mut Random(1), 2200, 24, 24, [1.0, 0.0]);
+    let index = with_sizes(Index::build(numbered(24, queries.split_off(2000 * 24))), EAGER);
+    let balls = [Ball { radius: f64::INFINITY, error: 0.0, reverse_radius_max: 0.0 }; 2000];
+    let pool = rayon::ThreadPoolBuilder::new().num_threads(1).build().unwrap();
+    for groups in [Some(groups_of(&index).unwrap()), None] {
+        let (total, partners, queries) =
+            (AtomicUsize::new(0), Partners::default(), Matrix { dim: 24, coords: &queries });
+        let gives_up = || total.load(Relaxed) > 1000;
+        let join = Join::new(
+            index.search(&partners, &gives_up),
+            groups,
+            queries,
+            &balls,
+            &[0.0; 200],
+            (usize::MAX, &total),
+        );
+        assert!(pool.install(|| join.run(Portable, &[])).is_none());
+        assert_eq!(total.load(Relaxed), 256 * 200);
+    }
+}
+
+#[test]
+fn groups_that_were_cancelled_are_made_by_the_next_call() {
+    let index =
+        with_sizes(Index::build(numbered(24, cloud(&mut Random(1), 3000, 24, 24, [1.0, 0.0]))), EAGER);
+    let polls = AtomicUsize::new(0);
+    let cancelled = || polls.fetch_add(1, Relaxed) >= 2;
+    assert!(index.groups.get(Portable, (matrix(&index.points), &index.patches), 999, &cancelled).is_none());
+    assert!(groups_of(&index).is_some());
 }

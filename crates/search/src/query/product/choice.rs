@@ -236,7 +236,7 @@ pub(super) fn tree_cost<S: Simd>(simd: S, search: Search, queries: &[Query], kee
             worker.queries.load(simd, Matrix { dim, coords: &coords }, &Vec::from_iter(0..run.len() as u32))
         );
         worker.shortlists.reset(keep, &worker.queries.vectors, |query| run[query].limit_squared);
-        worker.visit_patches(simd, None)?;
+        worker.visit_patches(simd, None, |_| false)?;
         Some(worker.sieved.iter().map(|patch| patch.1).sum::<usize>())
     };
     let leaves = runs.par_iter().map(leaves_sieved).sum::<Option<usize>>()?;
