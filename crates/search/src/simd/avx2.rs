@@ -68,6 +68,7 @@ macro_rules! methods {
 
 impl Simd for Avx2 {
     const QUERIES: usize = 2;
+    const SWEEP_IS_TUNED: bool = true;
 
     #[inline(always)]
     fn enter<T>(self, work: impl FnOnce() -> T) -> T {

@@ -150,6 +150,8 @@ pub trait Simd: Copy + Send + Sync {
     const QUERIES: usize = 1;
     /// Whether [`Simd::dot_bytes`] keeps a sum in each half of a lane.
     const NARROW_SUMS: bool = true;
+    /// Whether the sweep makes full use of this instruction set. It works on 256 bits, so with AVX-512 the walk finds the nearest as fast.
+    const SWEEP_IS_TUNED: bool = false;
 
     /// Runs `work`, which must be `#[inline(always)]`, compiled for this instruction set.
     #[inline(never)]

@@ -27,6 +27,7 @@ pub(super) struct Sizes {
     /// A set of queries is swept if it has one for so many points. At about that density, the walk is as fast.
     pub points_per_query_to_sweep: usize,
     /// The coordinates in an index whose search of all its own points is swept, and in one whose search of a part is.
+    /// With any but 0, that also takes [`Simd::SWEEP_IS_TUNED`].
     pub coordinates_to_sweep_own: [usize; 2],
     /// The least and the most points in a mean group.
     pub group: [usize; 2],
@@ -49,8 +50,6 @@ pub(super) const SIZES: Sizes = Sizes {
     coordinates_to_sweep_own: [12_000_000, 22_000_000],
     group: [700, 2048],
 };
-/// With wide sums the walk is faster and the sweep is not, so an index must be so many times as large.
-const WIDE_SUMS_FACTOR: usize = 4;
 /// A search of this share of the index's points counts as one of all.
 pub(super) const WHOLE_SHARE_MIN: f64 = 0.75;
 /// For more neighbours than this, few groups are large enough for a seed.
@@ -135,12 +134,12 @@ impl LazyGroups {
         (entries, k): (usize, usize),
         cancelled: Cancelled,
     ) -> Option<&Groups> {
-        let is_part = (entries as f64) < WHOLE_SHARE_MIN * points.len() as f64;
-        let least = self.sizes.coordinates_to_sweep_own[usize::from(is_part)]
-            * if S::NARROW_SUMS { 1 } else { WIDE_SUMS_FACTOR };
         // Without its seeds, the walk takes two or three times as long as the sweep.
-        let (is_part, least) = if k >= SEEDED_MAX { (false, 0) } else { (is_part, least) };
-        (points.coords.len() >= least && (1..=NEIGHBOURS_MAX).contains(&k) && entries > 0).then_some(())?;
+        let is_seeded = k < SEEDED_MAX;
+        let is_part = is_seeded && (entries as f64) < WHOLE_SHARE_MIN * points.len() as f64;
+        let least = if is_seeded { self.sizes.coordinates_to_sweep_own[usize::from(is_part)] } else { 0 };
+        let is_faster = least == 0 || S::SWEEP_IS_TUNED && points.coords.len() >= least;
+        (is_faster && (1..=NEIGHBOURS_MAX).contains(&k) && entries > 0).then_some(())?;
         // One part does not repay the groups, and an index that is read anew for each task never gets a second.
         let counted = if is_part { entries.min(self.sizes.queries_to_build / 2) } else { entries };
         self.get(simd, (points, patches), counted, cancelled).filter(|groups| entries >= groups.queries_min)
