@@ -17,7 +17,7 @@ use rayon::prelude::*;
 use super::cluster::{NEVER, REACH_MAX, ROUNDING, Reaches, raise};
 use super::groups::{Group, Groups, WHOLE_SHARE_MIN};
 use super::join::Omitted;
-use super::pair::{Block, PAIRS_ROOM, Sweep};
+use super::pair::{Block, PAIRS_ROOM, Sweep, may_meet};
 use super::seed;
 use super::shortlists::{Offer, Shortlisted, Shortlists, square};
 use crate::layout::Matrix;
@@ -97,8 +97,9 @@ impl<'a, S: Simd> Nearest<'a, S> {
     /// `None` if cancelled.
     fn run(self) -> Option<Shortlisted> {
         let asking = Vec::from_iter((0..self.lists.len()).filter(|&number| self.lists[number].is_some()));
+        let nearby = |number| (!(self.search.cancelled)()).then(|| self.nearby(number));
         let nearby: Vec<Vec<u32>> =
-            (0..self.lists.len()).into_par_iter().map(|number| self.nearby(number)).collect();
+            (0..self.lists.len()).into_par_iter().map(nearby).collect::<Option<_>>()?;
         // Of two asking groups, the one that ranks the other sooner holds their meeting.
         let rank = |from: usize, to: usize| {
             nearby[from].iter().position(|&other| other as usize == to).unwrap_or(usize::MAX)
@@ -131,22 +132,30 @@ impl<'a, S: Simd> Nearest<'a, S> {
             })?;
             start = end;
         }
+        let longest = Vec::from_iter((0..self.lists.len()).map(|number| self.longest_reach(number)));
         let band = BAND.min(asking.len().div_ceil(4 * rayon::current_num_threads()));
-        self.each_band(&asking, band, |worker, askers| self.meet_the_rest(worker, askers, &met))?;
+        self.each_band(&asking, band, |worker, askers| self.meet_the_rest(worker, askers, (&met, &longest)))?;
         Some(self.end())
     }
 
-    /// The last round of a band, given the groups that each group has `met`. Of two asking groups, the later holds their meeting.
-    /// `None` if cancelled.
-    fn meet_the_rest(&self, worker: &mut Worker, askers: &mut [Asker], met: &[Vec<u32>]) -> Option<()> {
+    /// The last round of a band, given the groups that each group has `met`, and its `longest` reach.
+    /// Of two asking groups, the later holds their meeting. `None` if cancelled.
+    fn meet_the_rest(
+        &self,
+        worker: &mut Worker,
+        askers: &mut [Asker],
+        (met, longest): (&[Vec<u32>], &[f32]),
+    ) -> Option<()> {
         let mut have_met = vec![[false; BAND]; self.lists.len()];
         for (place, asker) in askers.iter().enumerate() {
             met[asker.number].iter().for_each(|&other| have_met[other as usize][place] = true);
         }
         for (other, have_met) in have_met.into_iter().enumerate() {
-            let (mut is_loaded, asks) = (false, self.lists[other].is_some());
+            let (simd, mut is_loaded, asks) = (self.simd, false, self.lists[other].is_some());
             for (asker, has_met) in askers.iter_mut().zip(have_met) {
-                if !has_met && if asks { other < asker.number } else { self.may_meet(asker, other) } {
+                let is_due = !has_met && (!asks || other < asker.number);
+                if is_due && vectorised!(simd, may_meet(simd, &asker.block, self.all[other], longest[other]))
+                {
                     if !std::mem::replace(&mut is_loaded, true) {
                         self.load(worker, other, true)?;
                     }
@@ -177,10 +186,17 @@ impl<'a, S: Simd> Nearest<'a, S> {
         vectorised!(simd, a.apart(simd, b))
     }
 
-    /// False if a group has no point that the block wants.
-    fn may_meet(&self, asker: &Asker, other: usize) -> bool {
+    /// No member of a group reaches farther than this, now or later.
+    fn longest_reach(&self, number: usize) -> f32 {
         let simd = self.simd;
-        vectorised!(simd, super::pair::may_meet(simd, &asker.block, self.all[other], NEVER))
+        let Some(lists) = self.lock(number) else { return NEVER };
+        vectorised!(simd, {
+            let mut longest = simd.splat(NEVER);
+            for &limits in lists.limits() {
+                longest = simd.max(longest, limits);
+            }
+            simd.greatest(reaches_for(simd, longest, 0.0))
+        })
     }
 
     /// Does one round's `work` for each band of so many of the `asking` groups. `None` if cancelled.
