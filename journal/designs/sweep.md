@@ -6,7 +6,7 @@ because two thirds of a join went to boxes, planes and putting each query into e
 **The decision.** Large joins on data of many dimensions now find their candidates by a sweep (`crates/search/src/sweep`). Points and queries form
 k-means clusters, each stored once as bytes. For two clusters, both are projected on the line between their centres, and tiles of 16 points are tested
 against only the queries that reach them. The design came from a prototype in C++ that assumed 24 dimensions, coordinates near 1 and one thread.
-The home search still walks, so none of the walk is deleted yet.
+[The search at home](sweep-at-home.md) followed, and that entry has more on sparse borders.
 
 ## What differs from the prototype, and why
 
@@ -86,11 +86,12 @@ Most of the gap is first touches of memory.
 The proof is in `space.rs`, `cluster.rs` and `pair.rs`. A model that had not written it read it line by line, and found no hole, but three comments that were not quite true.
 It planted 38 errors in the margins. The first tests caught 26, and four more tests catch another ten. The last two remove spare margins, of which by its reasoning neither can lose a pair alone.
 With `KESTREL_SWEEP=1`, 119 fuzzed jobs on three kernels, 368 radius searches and a fault seed with scouts and notice were all exact. It did not confirm that the cluster's tasks swept.
-Those runs came before the change of calls. Another model read that, and found only the first item below.
+Those runs came before the change of calls. Another model read that, and found only the late count of matches below.
 
 ## Open
 
-- A query with under 256 candidates adds its matches to the total only when its batch ends. By an estimate, 56,000 sketches of 170 matches each would take 170 MB where 32 are allowed.
 - The groups take 60 bytes a point beside the walk's tables, and the planner's model of memory does not count them. They take the room of a part's lists, which `match` does not hold.
-- Making the groups cannot be cancelled. It takes two seconds for three million points.
 - The planner's prices are those of the walk, and the direct exchange still makes small calls.
+
+Two faults that were open here are mended. A query with under 256 candidates added its matches to the total only when its batch ended, so 56,000 sketches of 170 matches each could take 170 MB where 32 were allowed.
+They are now added every 256 queries. And making the groups, which takes two seconds, could not be cancelled.
