@@ -36,7 +36,7 @@ A phase's window runs from the moment when 90% of the machines had finished the 
 | `search` | 170 | 241 | 269 | 75% | 3% | 8% | 4% | 11% | Others' sketches | More work (1.5 times) |
 | `sketch` | 180 | 233 | 287 | Within the rows beside it | | | | | | Their own `search`: they began 86 s later |
 | `match` | 373 | 383 | 390 | 59% | 3% | 8% | 4% | 27% | The last sketch, until 287 s | Nothing: scouts even it out |
-| `refine` | 396 | 397 | 483 | 12% | 4% | 13% | 3% | 70% | Inputs: 3.7 s | The fault |
+| `refine` | 396 | 397 | 483 | 12% | 4% | 13% | 3% | 70% | The lost machine, until it was missed | The fault |
 | `measure` | 497 | 505 | 521 | 11% | 3% | 7% | 2% | 79% | The lost region's `refine`, for 86 s | More work (2.1 times) |
 | `shrink` | 526 | 529 | 532 | 17% | 3% | 10% | 2% | 70% | The last of the pass before | More work (1.7 times) |
 | `complete` | 534 | 535 | 537 | 19% | 4% | 11% | 3% | 65% | The same | More work (2.5 times) |
@@ -76,3 +76,8 @@ On the larger hosts, etcd's meters showed the load at rest, for each second and 
 That took half a core on each member, before the tunnels' share. Nodes now mirror that key, and ask nothing while idle. During the ingests each member also sent 3,000 events a second, since every node follows every manifest. That grows with the square of the cluster, and is not mended.
 
 We also lost ten minutes to our own script, which called `etcd found` before the first host answered, and then started the other 395.
+
+## After the first remedies
+
+**The question.** Does etcd now hold on hosts of one core, through 400 ingests at once? And what do the senders' order, the shorter start and the cheaper closing stages gain, on the same seed?
+Each acts on waits that only separate machines have, and the replay cannot show the first.
