@@ -10,7 +10,7 @@ from kestrel.io import keys
 
 
 def write_csv(path, rows: int, *more: str):
-    path.write_text("\n".join(["id,x,y", *(f"{row},{2 * row},{row % 7}" for row in range(rows)), *more]))
+    path.write_text("\n".join(["id,x,y", *(f"{row},{row * row},{row % 7}" for row in range(rows)), *more]))
     return path
 
 
