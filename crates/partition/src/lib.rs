@@ -1,6 +1,6 @@
 //! Where each point lives, and which regions a ball may reach: everything that exactness rests on, and no heuristic.
 //!
-//! [`Plan::assign`] is a function of the vector alone. The bounds in `view`, `half_space`, `sphere`, `separator` and `strips` are
+//! [`Plan::assign`] is a function of the vector alone. The bounds in `view`, `half_space`, `sphere`, `separator`, `strips` and `segment` are
 //! proved beside their code for any pivots and spheres at all, so the planner may choose those as badly as it likes.
 
 #![deny(missing_docs)]
@@ -10,6 +10,7 @@ mod frame;
 mod half_space;
 pub mod lanes;
 mod plan;
+mod segment;
 mod separator;
 mod sphere;
 mod storage;
@@ -19,7 +20,8 @@ mod walk;
 
 pub use diagram::{Diagram, rounded, voronoi_biases};
 pub use frame::Frame;
-pub use plan::{Child, Cut, Node, Plan, Splitter, along, grouped, hash_of};
+pub use plan::{Child, Cut, Node, Plan, Splitter, grouped};
+pub use segment::{SegmentBounds, along, hash_of};
 pub use separator::Separator;
 pub use sphere::Sphere;
 pub use storage::read_layout;

@@ -3,7 +3,6 @@
 use kestrel_search::Points;
 pub use kestrel_task::messages::{Child, Cut};
 use rayon::prelude::*;
-use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::diagram::Diagram;
 use crate::sphere::Sphere;
@@ -60,22 +59,6 @@ impl Plan {
         self.cell_regions[cell as usize]
     }
 
-    /// The segment of a vector that was assigned to `cell`, among those of all regions. Equal vectors share one.
-    /// No bound rests on this, since a region's tasks search all its segments.
-    #[inline]
-    pub fn segment_of(&self, cell: u32, vector: &[f32]) -> u32 {
-        let (region, count) = (self.region_of(cell) as usize, self.cuts.len() / self.regions as usize);
-        let (cuts, mut lanes) = (&self.cuts[region * count..], 0..count + 1);
-        while lanes.len() > 1 {
-            let middle = lanes.start.midpoint(lanes.end);
-            let Cut { direction, threshold, hash_threshold } = &cuts[middle - 1];
-            let place = along(direction, vector);
-            let is_later = place > *threshold || place == *threshold && hash_of(vector) > *hash_threshold;
-            lanes = if is_later { middle..lanes.end } else { lanes.start..middle };
-        }
-        (region * (count + 1) + lanes.start) as u32
-    }
-
     /// The cell of each point: a function of its vector alone, the same on every processor.
     pub fn assign(&self, points: &Points) -> Vec<u32> {
         let mut cells = vec![0; points.len()];
@@ -116,16 +99,6 @@ impl Node {
             Splitter::Whole => vec![0; rows.len()],
         }
     }
-}
-
-/// A dot product that is the same on every processor.
-pub fn along(direction: &[f32], vector: &[f32]) -> f64 {
-    direction.iter().zip(vector).map(|(&a, &b)| f64::from(a) * f64::from(b)).sum()
-}
-
-/// Orders the vectors that tie on a cut. It is equal for equal vectors, since adding zero turns −0.0 into 0.0.
-pub fn hash_of(vector: &[f32]) -> u64 {
-    vector.iter().fold(0, |hash, value| xxh3_64_with_seed(&(value + 0.0).to_le_bytes(), hash))
 }
 
 /// The members of each of `count` groups, given each member's group.

@@ -29,12 +29,13 @@
 //! | `send`, `levels`, `estimates` | `refine`, `shrink` and `complete`; the rough distances, and their code. |
 //! | `matching` | `match`, and the scouts that can search for it. |
 //! | `receive`, `candidates`, `incoming`, `answers` | `measure`, `answer` and `join`; the search, the state and the reply of every pass. |
+//! | `reach` | Which of a region's segments a remote point need not be searched for in. |
 //! | `distances` | The code of the exact distances. |
 //! | `crowds` | What a receiver keeps of a point's pairs, when they are very many. |
 //! | `ties` | `merge` and `resolve`. |
 //!
 //! A repeated vector travels once, as its first copy, and its other copies share what that one finds. A region that is
-//! larger than memory sends each segment by itself, to the same lane of the other region. That lane's tasks search all
+//! larger than memory sends each segment by itself, to the same lane of the other region. That lane's tasks search
 //! their region's segments in turn, so a point crosses a border once however many segments lie behind it.
 //!
 //! Why the answer is exact: a radius is never less than the k-th distance among some real points, so every true
@@ -54,6 +55,7 @@ mod incoming;
 mod levels;
 mod matching;
 mod profile;
+mod reach;
 mod receive;
 mod rule;
 mod send;
