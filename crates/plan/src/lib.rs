@@ -28,6 +28,7 @@ pub use costs::width;
 pub use estimate::density::Lists;
 pub use estimate::survey::{can_plan_within, sample_rows_max};
 use estimate::{density, probes, survey};
+pub use sizes::receiving_parts;
 pub use tuning::{
     PROFILE_SAMPLE_MIN, SEARCHED_RADII, SKETCH_ERROR_MAX, SUPPORT_RADIUS_QUANTILE, SUPPORT_RADIUS_STRETCH,
     profile_stride,

@@ -1,6 +1,6 @@
 //! How large and how many a job's regions may be, from its size and its machines alone.
 
-use kestrel_task::JobSpec;
+use kestrel_task::{Exchange, JobSpec, Layout};
 
 use crate::costs::{self, task_memory};
 use crate::tuning::*;
@@ -66,7 +66,32 @@ pub fn diagram_parts_max(spec: &JobSpec, region_points: f64) -> usize {
     if is_large { LARGE_DIAGRAM_PARTS_MAX } else { DIAGRAM_PARTS_MAX }
 }
 
-/// How many times longer a region takes for being cut into so many segments.
+/// The parts that a region's helpers should have to share, in each of its segments. Each of several segments is work for
+/// a helper by itself, and every part reads them all.
+pub fn shared_parts(segment_points: f64, segments: u32) -> u32 {
+    let most = if segments > 1 { SEGMENTED_TASKS_MIN.div_ceil(segments) } else { PARTS_MAX };
+    ((segment_points / PART_POINTS).round() as u32).min(most)
+}
+
+/// How many of a segment's parts are sent points. The others stay idle in `match`.
+///
+/// Each of them reads all the region's segments, and holds no lists. So unless the user has chosen the parts, a region
+/// of several segments uses only two, which helpers can share. One would seldom read less, as it would take two waves.
+pub fn receiving_parts(spec: &JobSpec, layout: Layout) -> u32 {
+    let needs_few = layout.segments > 1 && layout.exchange == Exchange::Sketch && spec.parts.is_none();
+    if needs_few { layout.parts.min(spec.workers.clamp(1, 2)) } else { layout.parts }
+}
+
+/// What parts add to each point's time in a region of several segments, all of which each of them reads: in the search at
+/// home, and in that for other regions' points.
+pub fn rereading_seconds(spec: &JobSpec, layout: Layout) -> [f64; 2] {
+    let segments = if layout.segments > 1 { f64::from(layout.segments) } else { 0.0 };
+    let receiving = if layout.regions > 1 { receiving_parts(spec, layout) } else { 1 };
+    let each = segments * prices::SEGMENT_READ_SECONDS_PER_POINT * costs::width(spec);
+    [layout.parts, receiving].map(|parts| f64::from(parts.saturating_sub(1)) * each)
+}
+
+/// How many times longer a region takes for being cut into so many segments, if each is one part.
 pub fn segments_slowdown(segments: u32) -> f64 {
     let doublings = libm::log2(segments.into());
     1.0 + prices::SEGMENTS_TIME_SHARE * doublings * doublings

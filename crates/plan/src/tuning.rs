@@ -197,6 +197,10 @@ pub const SEGMENTS_CHEAP_MAX: u32 = 4;
 /// Segments are sized to fit memory in this many parts. Every part reads every segment: on `ledger` in four segments,
 /// 16 parts took a third more time than two.
 pub const PARTS_FOR_MEMORY: u32 = 4;
+/// A region of several segments has parts until it has so many tasks for helpers to share. Chosen.
+pub const SEGMENTED_TASKS_MIN: u32 = 8;
+/// The segments that a region may get, beyond those that its memory needs, so as to fit its disk. More would save little.
+pub const SEGMENTS_FOR_DISK_MAX: u32 = 5;
 /// The most segments in a region. Each of its tasks reads them all, so its reading grows as their square.
 pub const SEGMENTS_MAX: u32 = 64;
 /// The copies of each lost region's index that let other nodes share its search (`journal/designs/stealing.md`).
@@ -495,14 +499,22 @@ pub mod prices {
 
     // Read from reports, or timed, by hand.
 
-    /// Bytes that regions keep on disk for each remote query.
+    /// Bytes that regions keep on disk at one time for each remote query.
     pub const STATE_BYTES_PER_REMOTE_QUERY: f64 = 65.0;
+    /// Bytes on disk for each pair with another region or segment.
+    pub const STORED_PAIR_BYTES: f64 = 21.0;
+    /// The share of its neighbours that a point finds in other segments, for each doubling of those.
+    pub const SIBLING_SHARE_PER_DOUBLING: f64 = 0.06;
+    /// Bytes that the stages of scoring keep on disk for each neighbour.
+    pub const SCORING_BYTES_PER_NEIGHBOUR: f64 = 4.0;
     /// Bytes of result files for each neighbour.
     pub const RESULT_BYTES_PER_NEIGHBOUR: f64 = 6.5;
     /// The direct exchange's time, as a share of the sketch exchange's.
     pub const DIRECT_TIME_SHARE: f64 = 0.67;
     /// A region of 2ⁿ segments takes longer by n² times this share (`journal/designs/forecast.md`).
     pub const SEGMENTS_TIME_SHARE: f64 = 0.05;
+    /// Reading one point of a segment from the page cache, and making its tables again (`journal/designs/segments.md`).
+    pub const SEGMENT_READ_SECONDS_PER_POINT: f64 = 0.25e-6;
     /// Seconds for each pair of a point's neighbours, which matters only if k is in the hundreds.
     pub const HOME_SECONDS_PER_NEIGHBOUR_PAIR: f64 = 0.1e-9;
     /// Seconds for one block from a shard to a region, whatever it holds.

@@ -319,6 +319,23 @@ fn a_plan_that_cannot_fit_is_refused_with_what_it_needs_unless_the_user_insists(
 }
 
 #[test]
+fn a_short_disk_gets_segments_before_a_refusal_which_then_names_the_plan_that_needs_least() {
+    let points = points(400_000, |_, dice| cloud(8, dice));
+    let spec = |disk: Option<u64>| JobSpec { worker_disk_bytes: disk, parts: Some(4), ..job(&points, 4) };
+    let ample = plan_job(&spec(None), &points).summary.chosen;
+    let (usual, regions) = (ample.disk_bytes / 4, ample.layout.regions);
+    assert_eq!((regions, ample.layout.segments), (4, 1));
+
+    let short = plan_job(&spec(Some(usual * 9 / 10)), &points).summary;
+    assert_eq!((short.chosen.layout.regions, &short.warning), (regions, &None));
+    assert!(short.chosen.layout.segments > 1 && short.chosen.disk_bytes < ample.disk_bytes * 9 / 10);
+
+    // One region would copy least, but all its files would lie on one host.
+    let insisted = plan_job(&JobSpec { insist: true, ..spec(Some(usual / 2)) }, &points).summary;
+    assert!(insisted.chosen.layout.regions >= regions && insisted.warning.unwrap().contains("of disk"));
+}
+
+#[test]
 fn only_the_disks_of_hosts_that_own_regions_count() {
     let points = points(100_000, |_, dice| cloud(8, dice));
     let spec = |regions, disk| JobSpec { regions, worker_disk_bytes: disk, ..job(&points, 16) };
@@ -549,6 +566,17 @@ fn regions_larger_than_memory_get_few_segments_that_fit() {
                 && summary.warning.is_none()
         );
     }
+}
+
+#[test]
+fn a_region_in_segments_has_few_parts_and_its_forecast_pays_for_each() {
+    let points = points(200_000, |_, dice| cloud(8, dice));
+    let chosen = |segments, parts| {
+        let spec = JobSpec { regions: Some(2), segments: Some(segments), parts, ..job(&points, 2) };
+        plan_job(&spec, &points).summary.chosen
+    };
+    assert!(chosen(8, Some(16)).seconds > 1.2 * chosen(8, None).seconds);
+    assert_eq!(chosen(8, None).layout.parts, 1);
 }
 
 #[test]

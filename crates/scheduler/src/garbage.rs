@@ -66,9 +66,13 @@ fn is_spent(job: &Job, id: FileId, node: NodeId, readers: &[&StageSpec], retired
 /// The nodes of one host are taken to share a disk.
 fn filling_disks(job: &Job) -> Vec<bool> {
     let spec = &job.setup.spec;
-    let forecast = job.plan().map_or(0, |plan| plan.chosen.disk_bytes);
-    let to_write = forecast.saturating_sub(job.metrics.written_bytes());
-    let per_node = to_write.max(FREE_PER_INPUT_MIN * spec.input_bytes()) / u64::from(spec.workers.max(1));
+    let peak = job.plan().map_or(0, |plan| plan.chosen.disk_bytes);
+    // Files are deleted all along, so it is not known how much of the peak is still to come. A job's largest step is its
+    // result, which with its second copy is up to half of it.
+    let to_write = peak.saturating_sub(job.metrics.written_bytes()).max(peak / 2);
+    let owners = spec.workers.min(job.plan().map_or(u32::MAX, |plan| plan.chosen.layout.regions));
+    let per_node = (to_write / u64::from(owners.max(1)))
+        .max(FREE_PER_INPUT_MIN * spec.input_bytes() / u64::from(spec.workers.max(1)));
     let is_filling = |node| {
         let free = job.nodes[node].disk_free_bytes;
         free.is_some_and(|free| free < per_node * job.nodes.host_mates(node).len() as u64)

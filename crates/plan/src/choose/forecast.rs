@@ -9,11 +9,14 @@ use rayon::prelude::*;
 
 use super::bytes::{ByteModel, Bytes};
 use super::count::{Counted, count, typical_sent_point};
+use super::disk::{Footprint, disk};
 use crate::build::bundles::deal_longest_first;
 use crate::build::draft::Draft;
 use crate::costs::{self, RemoteWork};
 use crate::estimate::density::{DensityModel, Lists, Sampled};
-use crate::sizes::{capacity, host_share, host_workers, segments_max, segments_slowdown};
+use crate::sizes::{
+    capacity, host_workers, rereading_seconds, segments_max, segments_slowdown, shared_parts,
+};
 use crate::stats::median;
 use crate::tuning::prices::*;
 use crate::tuning::*;
@@ -124,7 +127,27 @@ pub fn forecast(spec: &JobSpec, density: &DensityModel, draft: &Draft, cancelled
     if density.lists == Lists::OfPoints {
         totals.withhold_support(&layouts);
     }
-    layouts.map(|layout| totals.outlook(layout, packed_bytes(spec, density, &members, layout.segments)))
+    let outlook =
+        |layout: Layout| totals.outlook(layout, packed_bytes(spec, density, &members, layout.segments));
+    layouts.map(|layout| {
+        // Segments are finished in turn, and each then gives up its files. So more of them may fit where the disk is short.
+        let more = (layout.segments + 1..=segments_max(spec).min(layout.segments + SEGMENTS_FOR_DISK_MAX))
+            .filter(|_| spec.segments.is_none())
+            .map(|segments| {
+                outlook(Layout { segments, parts: totals.parts(layout.exchange, segments), ..layout })
+            });
+        let usual = outlook(layout);
+        if fits_disk(spec, &usual) {
+            usual
+        } else {
+            more.into_iter().find(|more| fits_disk(spec, more)).unwrap_or(usual)
+        }
+    })
+}
+
+/// The nodes of a host are taken to share its disk.
+pub fn fits_disk(spec: &JobSpec, outlook: &Outlook) -> bool {
+    outlook.host_disk_bytes <= disk(spec, host_workers(spec))
 }
 
 /// The probes that stand for equally many points, from which time and memory are forecast.
@@ -163,7 +186,7 @@ impl Totals<'_> {
     }
 
     fn outlook(&self, layout: Layout, packed: f64) -> Outlook {
-        let (Self { spec, loads, .. }, Layout { regions, segments, parts, exchange }) = (self, layout);
+        let (Self { spec, loads, .. }, Layout { segments, parts, exchange, .. }) = (self, layout);
         let Bytes { kinds, crossing, error } = self.byte_model.bytes(layout, packed);
         let queries = self.density.lists.queries_per_point(spec);
         let input_bytes = spec.input_bytes().max(1) as f64 * (1.0 + queries.unwrap_or(0.0));
@@ -172,26 +195,27 @@ impl Totals<'_> {
         let indexing = (1.0 - lists) * HOME_SECONDS_PER_POINT * costs::width(spec);
         let peak_points = self.peak_points(segments) * f64::from(segments);
         let slowdown = segments_slowdown(segments);
-        let home_seconds = Vec::from_iter(
-            loads.iter().map(|load| slowdown * (lists * load.home_seconds + indexing.max(0.0) * load.points)),
-        );
-        let later_seconds =
-            Vec::from_iter(loads.iter().map(|load| slowdown * lists * load.remote.seconds(spec, exchange)));
+        let [home_reading, later_reading] = rereading_seconds(spec, layout);
+        let home_seconds = Vec::from_iter(loads.iter().map(|load| {
+            slowdown * (lists * load.home_seconds + indexing.max(0.0) * load.points)
+                + home_reading * load.points
+        }));
+        let later_seconds = Vec::from_iter(loads.iter().map(|load| {
+            slowdown * lists * load.remote.seconds(spec, exchange) + later_reading * load.points
+        }));
         let (home, later) = (home_seconds.iter().sum::<f64>(), later_seconds.iter().sum::<f64>());
-        // A region's files lie with its owner. Routed points, and the result's second copy, may lie on any node.
         let result =
             lists * spec.points as f64 * (8.0 + RESULT_BYTES_PER_NEIGHBOUR * spec.list_length() as f64);
-        let owned = crossing + self.state_bytes(layout) + result;
-        let spread = written - crossing + if spec.workers > 1 { result } else { 0.0 };
+        let footprint = self.footprint(layout, written, crossing, result);
         Outlook {
             forecast: Forecast {
                 layout,
                 replication: written / input_bytes,
                 seconds: self.seconds(&home_seconds, &later_seconds, parts),
                 task_memory_bytes: self.task_bytes(exchange, segments, parts) as u64,
-                disk_bytes: (owned + spread) as u64,
+                disk_bytes: footprint.peak(spec, layout) as u64,
             },
-            host_disk_bytes: owned * host_share(spec, regions) + spread * host_share(spec, spec.workers),
+            host_disk_bytes: footprint.host_peak(spec, layout),
             kind_bytes: kinds,
             replication_error: error / input_bytes,
             sketches: self.byte_model.sketches(),
@@ -243,23 +267,30 @@ impl Totals<'_> {
     fn parts(&self, exchange: Exchange, segments: u32) -> u32 {
         let (spec, regions) = (self.spec, self.loads.len() as u32);
         let is_shared = spec.workers > 1 && regions <= PARTED_REGIONS_PER_WORKER_MAX * spec.workers;
-        let wanted = if is_shared {
-            (self.moved / f64::from(regions * segments) / PART_POINTS).round() as u32
-        } else {
-            1
-        };
+        let wanted =
+            if is_shared { shared_parts(self.moved / f64::from(regions * segments), segments) } else { 1 };
         let fits = |&parts: &u32| self.task_bytes(exchange, segments, parts) <= costs::task_memory(spec);
         spec.parts.or_else(|| (wanted.max(1)..PARTS_MAX).find(fits)).unwrap_or(PARTS_MAX)
     }
 
-    /// What regions keep for their own later tasks.
-    fn state_bytes(&self, layout: Layout) -> f64 {
+    /// The job's files, given those that are `written` as messages, the part of them that is `crossing` borders, and its `result`.
+    fn footprint(&self, layout: Layout, written: f64, crossing: f64, result: f64) -> Footprint {
         let (spec, k) = (self.spec, self.spec.list_length() as f64);
         let indexed = if self.loads.len() > 1 || layout.is_divided() { self.moved } else { 0.0 };
-        let open = if layout.is_divided() { self.moved } else { self.remote.open };
-        indexed * (costs::point_bytes(spec) + 8.0)
-            + open * k * if layout.has_scouts() { 8.0 } else { 4.0 }
-            + STATE_BYTES_PER_REMOTE_QUERY * self.remote.remote_queries
+        let open = if layout.is_divided() { self.moved } else { self.remote.open.min(self.moved) };
+        let sibling_share = (SIBLING_SHARE_PER_DOUBLING * libm::log2(layout.segments.into())).min(1.0);
+        let list = k * (if layout.has_scouts() { 8.0 } else { 4.0 } + sibling_share * STORED_PAIR_BYTES);
+        let pairs =
+            |load: &Load| load.points * load.pairs_abroad[usize::from(layout.exchange == Exchange::Direct)];
+        Footprint {
+            routed: written - crossing,
+            crossing,
+            searched: indexed * (costs::point_bytes(spec) + 8.0) + open * list,
+            passing: STATE_BYTES_PER_REMOTE_QUERY * self.remote.remote_queries,
+            found: STORED_PAIR_BYTES * self.loads.iter().map(pairs).sum::<f64>(),
+            result,
+            settled: result * (1.0 - open / self.moved.max(1.0)),
+        }
     }
 
     /// Each round waits for its slowest host. A host's idle nodes lend their cores to its busy ones.

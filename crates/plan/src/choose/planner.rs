@@ -13,7 +13,8 @@ use kestrel_search::Cancelled;
 use kestrel_task::{Exchange, Forecast, JobSpec, PlanSummary, Result, TaskError};
 use libm::{log, pow};
 
-use super::forecast::{Outlook, forecast};
+use super::disk::disk;
+use super::forecast::{Outlook, fits_disk, forecast};
 use crate::build::draft::{Outline, Request, draft};
 use crate::build::grow::Seams;
 use crate::build::segments::cut_regions;
@@ -370,7 +371,7 @@ impl Planner<'_> {
                 (true, true, true, false) => forecast.replication,
                 _ => forecast.seconds,
             };
-            (!roomy, !stored, stored && !timely, timely && !lean, measure.to_bits())
+            (!roomy, !stored, stored && !timely, stored && timely && !lean, measure.to_bits())
         };
         (0..self.tried.len()).min_by_key(|&at| rank(at)).expect("a plan was tried")
     }
@@ -431,16 +432,6 @@ fn direct_budget(spec: &JobSpec) -> f64 {
 
 fn fits_memory(spec: &JobSpec, forecast: &Forecast) -> bool {
     forecast.task_memory_bytes as f64 <= task_memory(spec)
-}
-
-/// The free disk of so many workers together.
-fn disk(spec: &JobSpec, workers: u32) -> f64 {
-    spec.worker_disk_bytes.map_or(f64::INFINITY, |bytes| bytes as f64 * f64::from(workers))
-}
-
-/// The nodes of a host are taken to share its disk.
-fn fits_disk(spec: &JobSpec, outlook: &Outlook) -> bool {
-    outlook.host_disk_bytes <= disk(spec, host_workers(spec))
 }
 
 fn is_timely(spec: &JobSpec, forecast: &Forecast) -> bool {

@@ -134,7 +134,7 @@ pub fn balance(context: Context) -> Result<TaskOutput> {
         |region: usize| hosts.home_ends[hosts.of(region)].max(hosts.home_seconds(region, &prices[region]));
     for (receiver, mut inbox) in inboxes.into_iter().enumerate() {
         inbox.sort_by(|a, b| home_end(a.0).total_cmp(&home_end(b.0)).then(a.0.cmp(&b.0)));
-        let (own_parts, shared) = deal_parts(&inbox, tuning::receiving_parts(context.spec, layout));
+        let (own_parts, shared) = deal_parts(&inbox, kestrel_plan::receiving_parts(context.spec, layout));
         rules.iter_mut().for_each(|rules| rules.parts[receiver] = shared.clone());
         let mut early_senders = vec![Vec::new(); shared.start as usize];
         for (sender, parts) in own_parts {

@@ -73,7 +73,8 @@ impl Attempt<'_> {
         let scratch = receipt.written.iter().filter(|file| !file.kind.is_durable());
         let outputs = scratch.flat_map(|file| self.output_name(file.kind));
         let Some(flushers) = self.flushers() else { return };
-        let has_fetched = receipt.read.iter().any(|read| read.remote_bytes > 0 && read.kind.class() != Class::Control);
+        let has_fetched =
+            receipt.read.iter().any(|read| read.remote_bytes > 0 && read.kind.class() != Class::Control);
         if costs_only_time(&self.assignment.stage) && !has_fetched {
             flushers.local_work.start(outputs);
             flushers.work.start(Name::new(receipt_path));
@@ -99,7 +100,13 @@ mod tests {
     fn only_work_that_neither_reads_nor_writes_a_message_may_wait_to_be_synced() {
         let may_wait = |input, output| {
             let inputs = [Input::Every(Kind::Plan), Input::Own(input)];
-            costs_only_time(&StageSpec::new(Stage::Search, 1, Width::Parts, &inputs, &[Kind::PartRadii, output]))
+            costs_only_time(&StageSpec::new(
+                Stage::Search,
+                1,
+                Width::Parts,
+                &inputs,
+                &[Kind::PartRadii, output],
+            ))
         };
         assert!(may_wait(Kind::Index, Kind::HomeLists));
         assert!(!may_wait(Kind::Points, Kind::Index) && !may_wait(Kind::Index, Kind::Support));
