@@ -30,6 +30,12 @@ pub fn segments_max(spec: &JobSpec) -> u32 {
     spec.segments.unwrap_or(SEGMENTS_MAX)
 }
 
+/// The most segments that a region gets before more regions are tried. A cluster has its borders forecast in any case,
+/// and there a further region is faster than a further segment, and is read far less often (`journal/designs/segments.md`).
+pub fn cheap_segments(spec: &JobSpec) -> u32 {
+    spec.segments.unwrap_or(if spec.workers > 1 { 1 } else { SEGMENTS_CHEAP_MAX })
+}
+
 /// The segments that a region of so many points is likely to need.
 pub fn segments_for(spec: &JobSpec, points: f64) -> u32 {
     spec.segments.unwrap_or(regions_for(points, capacity(spec))).min(segments_max(spec))

@@ -192,7 +192,7 @@ pub const PART_POINTS: f64 = 100_000.0;
 pub const PARTED_REGIONS_PER_WORKER_MAX: u32 = 2;
 /// The most parts in a region. Each is a task for the coordinator to schedule.
 pub const PARTS_MAX: u32 = 16;
-/// Beyond this many segments in a region, more regions are faster, if the limit allows them (`journal/designs/forecast.md`).
+/// One process takes up to this many segments before it takes more regions, for which it must scan its input (`journal/designs/forecast.md`).
 pub const SEGMENTS_CHEAP_MAX: u32 = 4;
 /// Segments are sized to fit memory in this many parts. Every part reads every segment: on `ledger` in four segments,
 /// 16 parts took a third more time than two.

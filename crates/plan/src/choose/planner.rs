@@ -171,7 +171,7 @@ impl Planner<'_> {
     fn search(&mut self) {
         let (spec, lost_max) = (self.spec, self.lost_share_max);
         let (points, most) = (self.density.points(), regions_max(spec));
-        let [fewest, cheap] = [segments_max(spec), spec.segments.unwrap_or(SEGMENTS_CHEAP_MAX)]
+        let [fewest, cheap] = [segments_max(spec), cheap_segments(spec)]
             .map(|segments| regions_for(points, capacity(spec) * f64::from(segments)));
         let outline =
             Outline::new(spec, self.density, &self.request(most, true), &mut self.seams, self.cancelled);
