@@ -104,9 +104,9 @@ A region gets the fewest segments that fit memory. CPU seconds for `ledger` 4M i
 | Regions, direct exchange (replication) | | | 113 (2.0) | 125 (3.7) |
 | Regions, sketch exchange | | | 148 (1.3) | |
 
-So the planner prefers up to four segments to more regions, and takes more only to keep to the limit.
+So the planner prefers up to four segments to more regions, and takes more only to keep to the limit. A cluster [no longer does](segments.md#twenty-million-points-on-a-machine).
 
-Disk is checked on the fullest host: its regions' files, and its share of the routed points and of the result's second copy. If only that overflows, the planner takes more regions.
+Disk is checked on the fullest host: its regions' files, and its share of the routed points and of the result's second copy. If only that overflows, the planner takes more regions. It now checks [the peak](peak-disk.md).
 
 **Forecasts** for 1.2 billion points with scores, on 400 nodes of 4 GiB on 67 hosts. `examples/round_zero.rs` scanned all the points, as a generator printed them. Four drafts of `ledger` that differed only in the memory allowed lay between 1.73 and 1.80.
 

@@ -56,7 +56,7 @@ These are in order of time. The first five ran `cards`, with the earlier exchang
 | [checks-of-losses-and-answers](checks-of-losses-and-answers.md) | Do the fixes for losses and wrong answers hold, and what did they cost? | Nine checks, their finds, and the leads that are left. | For the commits that it names. |
 | [do-the-tests-bite](do-the-tests-bite.md) | Does the fault check catch every planted bug, and are changed tests as strict as before? | All eighteen are caught, once the check was mended. Weakened tests are restored, and one aim for speed is missed. | For the commit that it names. |
 | [checks-of-nights-and-replication](checks-of-nights-and-replication.md) | Do the fixes for stopped nights and replication hold, and what did they cost? | Eight checks, their finds, and the leads that are left. | For the commits that it names. |
-| [scratch-on-one-disk](scratch-on-one-disk.md) | Why had the benchmark with a lost rack slowed? | Thirty hosts sync all their scratch to one disk. It is not mended. | For the commits that it names. |
+| [scratch-on-one-disk](scratch-on-one-disk.md) | Why had the benchmark with a lost rack slowed? | Thirty hosts sync all their scratch to one disk. A fifth of it now waits, and the gain is not measured. | For the commits that it names. |
 | [closing-checks](closing-checks.md) | What did the last checks find, and what is left? | Four ways to lose data under notice, all mended; the scripts; the main job beside `91b70f1`; the leads. | For the commits that it names. |
 | [rare-failures](rare-failures.md) | Can a test fail by the luck of its draw? | One property test was wrong, and the nightly script's tests failed at midnight. Both are mended. | For the tests of that day. |
 | [second-readings-after-99d274fb](second-readings-after-99d274fb.md) | Do the fixes after `99d274fb` hold, and are the changed tests as strict? | Nine finds, mended wholly or in part. Three tests had become weaker, and two of them hid a find. | For the commits that it names. |

@@ -26,4 +26,14 @@ That is the 8 s of 16 tasks of `check-ids`, and most of the 85 s of 170 tasks of
 **It is not mended.** Not waiting for a late mark gained nothing, so writes are held up too. Without the syncing, a power cut costs a job its finished work and takes it over its limit.
 What is left to try is to sync only scratch that has lived for some seconds. Separate machines have a disk each, and we have not measured the cost there.
 
+## What was done since
+
+The lists of the search at home, which are 172 of a point's 780 bytes, are now synced only once they have lived for 20 s. Making them again moves no byte, so a power cut costs at most that much more searching, and no replication.
+**The benchmark was not run again,** so the gain is not known, and the other four fifths are still synced at once.
+
+| Option | Why not |
+|---|---|
+| Put off all scratch by some seconds. | A job that is shorter than the delay would lose everything to a power cut, and end at twice its replication. That is the fault that the syncing mended. |
+| Write large files back a megabyte at a time, so that a mark waits behind less. | In a model with 30 writers of 192 MB each, a mark took 0.015 and 0.021 s for 0.037 and 0.031. The writers ended within the runs' spread, and the model never showed the waits of half a second. |
+
 The rules for [notice](../designs/when-a-host-leaves.md), [repair](../designs/repair-window.md) and [restores](../designs/write-offs.md) came after these runs.
