@@ -62,4 +62,4 @@ Three nodes of one core shared four cores, on a machine with a load of 80 to 200
 Of the first 7.2 s, the search itself took 1.5. The rest is the plan (1.5), the move to the regions (1.5) and their indexes (2.7), all of which the main job has just done for nearly the same points.
 Searching for the queries inside the main job's indexes would save those, but needs a search that skips one day's points.
 
-The forecast takes the queries to lie as the points do, and on `ledger` it was 0.87 for 0.87. On `cardholders` two jobs ended over it, at 1.05 for 0.79 and 1.06 for 0.95.
+The forecast takes the queries to lie as the points do, and on `ledger` it was 0.87 for 0.87. On `cardholders` two jobs ended over it, at 1.05 for 0.79 and 1.06 for 0.95. The first had repeated a task on the crowded machine, and nearly all its bytes were the points on their way home. The second was not looked into.
