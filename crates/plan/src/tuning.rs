@@ -221,6 +221,8 @@ pub const WORST_STANDARD_ERRORS: f64 = 3.0;
 pub const WORST_BYTES_ERROR: f64 = 0.1;
 /// From this many nodes on, one is worth leaving without a region, if each is a host (`journal/designs/stealing.md`).
 pub const SPARE_NODE_WORKERS_MIN: u32 = 32;
+/// A higher limit on replication is suggested only if it would save this share of a job's time. Chosen.
+pub const ADVISED_SAVING_MIN: f64 = 0.1;
 /// Bytes are spent on speed only up to this share of the limit. The rest is for spare copies and lost hosts.
 pub const DIRECT_LIMIT_SHARE: f64 = 0.725;
 /// To keep room for a rack, or to what earlier runs have left of its limit, a job may take this many times as long, or

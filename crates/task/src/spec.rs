@@ -221,6 +221,9 @@ pub struct PlanSummary {
     pub quantities: BTreeMap<String, f64>,
     /// To be shown before any data moves.
     pub warning: Option<String>,
+    /// Likewise, if a higher limit on replication would put idle nodes to work.
+    #[serde(default)]
+    pub advice: Option<String>,
 }
 
 /// How regions complete each other's lists.

@@ -193,6 +193,8 @@ def _plan(arguments) -> None:
         for option in forecast["alternatives"]
     ]
     print_table(rows)
+    if advice := forecast.get("advice"):
+        print(f"\n{advice}")
     if forecast["warning"]:
         Progress().warn(forecast["warning"])
 

@@ -74,11 +74,13 @@ class Progress:
             self._say(f"{self._title()} {self._share:4.0%} {self._detail}")
 
     def planned(self, plan: dict) -> None:
-        """Shows what the plan forecasts, and its warning if it has one."""
+        """Shows what the plan forecasts, and its advice and warning if it has them."""
         chosen = plan["chosen"]
         regions, seconds = format_count(chosen["regions"], "region"), max(1, chosen["seconds"])
         division = f"{regions}, replication about {chosen['replication']:.2f}, " * (chosen["regions"] > 1)
         self.note(f"plan: {division}roughly {seconds:,.0f} s")
+        if advice := plan.get("advice"):
+            self.note(advice)
         if plan["warning"]:
             self.warn(plan["warning"])
 

@@ -42,6 +42,8 @@ struct Planner<'a> {
     is_clustered: bool,
     /// The largest share of the regions whose loss the limit must have room for.
     lost_share_max: f64,
+    /// The count that the job would have without a limit on replication, once the search has come to it.
+    natural: Option<u32>,
     tried: Vec<Trial>,
 }
 
@@ -69,6 +71,8 @@ pub fn choose(spec: &JobSpec, density: &DensityModel, cancelled: Cancelled) -> R
     if let Some(left) = replication_left(&spec) {
         spec = JobSpec { max_replication: Some(left), earlier_bytes: 0, ..spec };
         best = slower(&spec, Loss::Host, &|chosen| chosen.replication <= left)?.unwrap_or(best);
+        // The limit that it would name leaves out what earlier runs have spent.
+        best.1.advice = None;
     }
     if let Some(limit) = spec.max_replication.filter(|_| spec.regions.is_none() && spec.queries.is_none())
         && spec.rack_workers_max > 0
@@ -121,6 +125,7 @@ fn choose_under_limit(
         cancelled,
         is_clustered: false,
         lost_share_max: 1.0,
+        natural: None,
         tried: Vec::new(),
     };
     match spec.regions {
@@ -144,6 +149,7 @@ fn choose_under_limit(
     if cancelled() {
         return Err(TaskError::Cancelled);
     }
+    let advice = planner.advice(job, &planner.tried[chosen].outlook.forecast);
     let Trial { mut plan, outlook, .. } = planner.tried.swap_remove(chosen);
     plan.cuts = cut_regions(density, &plan, outlook.forecast.layout.segments);
     plan.without_support.clone_from(&outlook.without_support);
@@ -154,6 +160,7 @@ fn choose_under_limit(
     let has_room = is_lean(job, &outlook, 1.0);
     let summary = PlanSummary {
         warning: verdict(job, &outlook, &alternatives)?,
+        advice,
         chosen: outlook.forecast,
         alternatives,
         region_seconds: outlook.home_seconds.iter().map(|&seconds| seconds as f32).collect(),
@@ -191,6 +198,7 @@ impl Planner<'_> {
             }
         }
         let natural = self.fitting(cheap.next_multiple_of(regions_for_all_nodes(spec)).min(most).max(fewest));
+        self.natural = Some(natural);
         if is_lean(spec, self.attempt(natural), lost_max) {
             return;
         }
@@ -357,6 +365,27 @@ impl Planner<'_> {
             made = Trial { asked: regions, ..self.make(request) };
         }
         made
+    }
+
+    /// What a higher limit would save, if this one leaves nodes without a region. The limit that it names has room for
+    /// all the `job`'s faults, so that a plan under it would not be made leaner again.
+    fn advice(&self, job: &JobSpec, chosen: &Forecast) -> Option<String> {
+        let limit = job.max_replication.filter(|_| job.regions.is_none() && job.queries.is_none())?;
+        let natural = &self.tried.iter().find(|tried| Some(tried.asked) == self.natural)?.outlook;
+        let [used, usable] = [chosen, &natural.forecast].map(|each| each.layout.regions.min(job.workers));
+        let needed = (10.0 * (limit + excess(job, natural, 1.0))).ceil() / 10.0;
+        let is_worthwhile = used < usable
+            && needed > limit
+            && natural.forecast.seconds < (1.0 - ADVISED_SAVING_MIN) * chosen.seconds
+            && fits_memory(job, &natural.forecast)
+            && fits_disk(job, natural);
+        is_worthwhile.then(|| {
+            format!(
+                "the limit on replication gives a region to only {used} of the {} nodes; --max-replication {needed:.1} \
+                 would use {usable}, and take roughly {:.0} s in place of {:.0}",
+                job.workers, natural.forecast.seconds, chosen.seconds
+            )
+        })
     }
 
     fn best(&self) -> usize {

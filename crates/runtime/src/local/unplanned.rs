@@ -17,6 +17,7 @@ pub(super) fn plan() -> PlanSummary {
         repeat_share: 0.0,
         quantities: Default::default(),
         warning: None,
+        advice: None,
     }
 }
 

@@ -586,6 +586,7 @@ impl Model {
             sketches: 1e6 * self.forecast_errors[0],
             quantities: Default::default(),
             warning: None,
+            advice: None,
         }
     }
 }

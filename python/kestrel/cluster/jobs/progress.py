@@ -20,7 +20,7 @@ _INTERVAL_SECONDS = 0.5
 
 def outline(plan: dict) -> dict:
     """What a client shows of a plan."""
-    return {"chosen": plan["chosen"], "warning": plan["warning"]}
+    return {"chosen": plan["chosen"], "warning": plan["warning"], "advice": plan.get("advice")}
 
 
 class Publisher:
