@@ -31,7 +31,17 @@ SCORING_STAGES = {f"score-{step}" for step in ("ask", "scale", "answer", "measur
 HOME_STAGES = {"home", "index", "search"}
 ID_STAGES = {"check-ids", "resend-ids", "recheck-ids"}
 ID_KINDS = {"ids", "id-collisions", "whole-ids"}
-OTHER_STAGES = {"sample", "survey", "probe", "limit", "scan", "plan", "route", *ID_STAGES} | SCORING_STAGES
+OTHER_STAGES = {
+    "sample",
+    "survey",
+    "probe",
+    "limit",
+    "draft",
+    "scan",
+    "plan",
+    "route",
+    *ID_STAGES,
+} | SCORING_STAGES
 
 
 def run(source: Path, regions: int, options: tuple[str, ...], arguments: argparse.Namespace) -> dict:

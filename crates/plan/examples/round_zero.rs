@@ -75,7 +75,7 @@ fn main() {
     describe(&planned);
 }
 
-fn describe(Planned { plan, summary, files, seconds }: &Planned) {
+fn describe(Planned { plan, summary, files, seconds, .. }: &Planned) {
     seconds.iter().for_each(|(stage, seconds)| print!("{stage:?} {seconds:.3} s, "));
     let bytes: usize = files[&(Kind::Plan, 0)].iter().map(|section| section.1.get_array_memory_size()).sum();
     println!("{} cells, {} kB", plan.cells(), bytes / 1000);

@@ -23,7 +23,7 @@ mod tuning;
 
 use kestrel_task::{Files, JobSpec, Result, Stage, TaskId, TaskOutput};
 
-use choose::planner;
+use choose::{early, planner};
 pub use costs::width;
 pub use estimate::density::Lists;
 pub use estimate::survey::{can_plan_within, sample_rows_max};
@@ -56,12 +56,18 @@ pub fn run_for(lists: Lists, task: TaskId, spec: &JobSpec, files: &dyn Files) ->
         Stage::Survey => survey::survey(spec, files)?,
         Stage::Probe => probes::probe(spec, files)?,
         Stage::Limit => probes::limit(spec, files)?,
+        Stage::Draft => {
+            let survey = survey::Survey::read(spec, files)?;
+            let nothing = probes::Scanned::nothing(&survey);
+            early::write(spec, &density::DensityModel::new(spec, lists, survey, nothing), files)?;
+        }
         Stage::Scan => probes::scan(task.index, spec, files)?,
         Stage::Plan => {
             let survey = survey::Survey::read(spec, files)?;
             let scanned = probes::Scanned::read(&survey, files)?;
             let density = density::DensityModel::new(spec, lists, survey, scanned);
-            let (plan, summary) = planner::choose(spec, &density, &|| files.cancelled())?;
+            let early = early::read(&density, files)?;
+            let (plan, summary) = planner::choose(spec, &density, early.as_ref(), &|| files.cancelled())?;
             plan.write(summary.chosen.layout, files)?;
             output.plan = Some(summary);
         }

@@ -176,6 +176,9 @@ pub fn profile_stride(count: usize) -> usize {
 
 // Choosing a plan.
 
+/// A draft that was made before the scan is used if the typical radius that it assumed is within this factor of the true
+/// one. On `ledger`, radii that were about a sixth too long changed no crossings (`journal/designs/cheaper-plans.md`).
+pub const EARLY_RADIUS_ERROR_MAX: f64 = 1.5;
 /// Regions for each worker on clustered data, where they even out the forecast's errors and spread a lost worker's share.
 pub const REGIONS_PER_WORKER_MAX: u32 = 4;
 /// The points below which a region costs more in messages and tasks than it saves.

@@ -37,8 +37,11 @@ impl Request {
     }
 }
 
+#[derive(Clone)]
 pub struct Draft {
     pub plan: Plan,
+    /// The region of each sampled point.
+    pub homes: Vec<u32>,
     /// The work of each sampled point at home.
     pub seconds: Vec<f64>,
     /// A guess at each sampled point's remote queries, from the cuts that it lies in.
@@ -50,7 +53,7 @@ pub struct Draft {
 /// Where a plan's cuts would be and what they would cost, which is known for a small share of the work of making them.
 pub struct Outline {
     /// The work of each sampled point at home, and after that.
-    seconds: Vec<f64>,
+    pub seconds: Vec<f64>,
     later_seconds: Vec<f64>,
     /// Whether one connected cloud holds most of the work.
     pub is_connected: bool,
@@ -81,16 +84,14 @@ impl Outline {
     }
 }
 
-/// Regions carry equal work, as nearly as the data's shape allows.
+/// Regions carry equal work, as nearly as the data's shape allows. The outline must be that of the same request.
 pub fn draft(
-    spec: &JobSpec,
     density: &DensityModel,
     request: &Request,
+    Outline { seconds, later_seconds, is_connected }: Outline,
     seams: &mut Seams,
     cancelled: Cancelled,
 ) -> Draft {
-    let Outline { seconds, later_seconds, is_connected } =
-        Outline::new(spec, density, request, seams, cancelled);
     let loads = match request.small_pieces || is_connected {
         true => {
             loads(density, request, &Vec::from_iter(seconds.iter().zip(&later_seconds).map(|(a, b)| a + b)))
@@ -104,7 +105,8 @@ pub fn draft(
         cut.rows.iter().for_each(|&row| remote_queries[row as usize] += each);
     }
     let later_factors = std::mem::take(&mut tree.later_factors);
-    Draft { plan: deal(tree, request), seconds, remote_queries, later_factors }
+    let (plan, homes) = deal(tree, request);
+    Draft { plan, homes, seconds, remote_queries, later_factors }
 }
 
 fn sum(values: &[f64], rows: &[u32]) -> f64 {
@@ -175,7 +177,8 @@ fn loads(density: &DensityModel, request: &Request, seconds: &[f64]) -> Vec<f64>
 }
 
 /// Deals the bundles to regions, and numbers the cells so that each region's heaviest comes first.
-fn deal(mut tree: Tree, request: &Request) -> Plan {
+/// Also returns each sampled point's region.
+fn deal(mut tree: Tree, request: &Request) -> (Plan, Vec<u32>) {
     let (bundles, bins) = match request.taper_for {
         Some(workers) => {
             let regions = taper(tree.bundles, workers);
@@ -209,11 +212,12 @@ fn deal(mut tree: Tree, request: &Request) -> Plan {
             *cell = numbers[*cell as usize];
         }
     }
-    Plan {
+    let plan = Plan {
         nodes: tree.nodes,
         cell_regions: order.iter().map(|&cell| homes[cell as usize]).collect(),
         regions,
         cuts: Vec::new(),
         without_support: Vec::new(),
-    }
+    };
+    (plan, tree.row_cells.iter().map(|&cell| homes[cell as usize]).collect())
 }

@@ -41,6 +41,8 @@ pub struct CloudCut {
 pub struct Tree {
     pub nodes: Vec<Node>,
     pub cells: u32,
+    /// The cell of each sampled point.
+    pub row_cells: Vec<u32>,
     pub bundles: Vec<Bundle>,
     /// Each comes before those of its parts.
     pub cuts: Vec<CloudCut>,
@@ -85,7 +87,8 @@ pub fn grow(
     weights: &Weights,
     cancelled: Cancelled,
 ) -> Tree {
-    let tree = Tree { later_factors: vec![None; weights.later_seconds.len()], ..Tree::default() };
+    let (row_cells, later_factors) = (vec![0; weights.loads.len()], vec![None; weights.later_seconds.len()]);
+    let tree = Tree { row_cells, later_factors, ..Tree::default() };
     let mut grower = Grower { density, request, seams, weights, cancelled, is_in_ball: false, tree };
     let (root, bundles) = grower.grow((0..weights.loads.len() as u32).collect(), 0);
     if grower.tree.nodes.is_empty() {
@@ -95,9 +98,10 @@ pub fn grow(
 }
 
 impl Grower<'_> {
-    fn leaf(&mut self, load: f64) -> (Child, Vec<Bundle>) {
+    fn leaf(&mut self, rows: &[u32], load: f64) -> (Child, Vec<Bundle>) {
         let cell = self.tree.cells;
         self.tree.cells += 1;
+        rows.iter().for_each(|&row| self.tree.row_cells[row as usize] = cell);
         (Child::Cell(cell), vec![Bundle::of(cell, load)])
     }
 
@@ -129,7 +133,7 @@ impl Grower<'_> {
         let host = varied.and_then(|bundle| bundle.cells.iter().max_by(|a, b| a.1.total_cmp(&b.1)));
         self.tree.overflow_cells.push((self.tree.cells, host.expect("a tree has a cell").0));
         self.tree.nodes[at] =
-            Node { splitter: Splitter::Sphere(sphere), children: vec![inside, self.leaf(0.0).0] };
+            Node { splitter: Splitter::Sphere(sphere), children: vec![inside, self.leaf(&[], 0.0).0] };
         (Child::Node(at as u32), bundles)
     }
 
@@ -137,20 +141,22 @@ impl Grower<'_> {
         let (vectors, count, (load, points)) = (&self.density.vectors, rows.len(), self.weigh(&rows));
         if self.request.may_stay_whole(load, points) || count < 2 || depth == DEPTH_MAX || (self.cancelled)()
         {
-            return self.leaf(load);
+            return self.leaf(&rows, load);
         }
         let parting = self.seam(&rows).or_else(|| self.core(&rows, load)).or_else(|| self.cut(&rows));
-        let Some(Parting { splitter, parts, clean, settled }) = parting else { return self.leaf(load) };
+        let Some(Parting { splitter, parts, clean, settled }) = parting else {
+            return self.leaf(&rows, load);
+        };
         let mut node = Node { splitter, children: Vec::new() };
         if parts.iter().any(|part| part.len() == count) {
-            return self.leaf(load);
+            return self.leaf(&rows, load);
         }
 
         let (at, mut bundles, mut places) = (self.new_node(), Vec::new(), Vec::new());
         for (part, rows) in parts.into_iter().enumerate() {
             let needs_ball = clean && !self.is_in_ball && matches!(node.splitter, Splitter::Diagram(_));
             let (child, grown) = match settled.get(part) {
-                Some(&Some(load)) => self.leaf(load),
+                Some(&Some(load)) => self.leaf(&rows, load),
                 _ if needs_ball => self.grow_in_ball(rows, depth + 1),
                 _ => self.grow(rows, depth + 1),
             };

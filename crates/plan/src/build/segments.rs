@@ -15,13 +15,12 @@ const POWER_STEPS: usize = 8;
 /// The most directions that are tried for one cut, while over a quarter of its rows tie on it.
 const DIRECTIONS_MAX: usize = 8;
 
-/// The planes that cut every region of the plan into this many segments.
-pub fn cut_regions(density: &DensityModel, plan: &Plan, segments: u32) -> Vec<Cut> {
+/// The planes that cut every region of the plan into this many segments. `homes` has each sampled point's region.
+pub fn cut_regions(density: &DensityModel, plan: &Plan, homes: &[u32], segments: u32) -> Vec<Cut> {
     if segments == 1 {
         return Vec::new();
     }
-    let regions = plan.assign(&density.vectors).into_iter().map(|cell| plan.region_of(cell));
-    let members = grouped(plan.regions() as usize, regions.zip(0usize..));
+    let members = grouped(plan.regions() as usize, homes.iter().copied().zip(0usize..));
     let mut cuts = vec![Cut::default(); members.len() * (segments as usize - 1)];
     let regions = cuts.par_chunks_mut(segments as usize - 1).zip(members);
     regions.for_each(|(cuts, mut rows)| divide(density, &mut rows, cuts));

@@ -84,10 +84,9 @@ struct Totals<'a> {
 /// The outlooks of the sketch exchange and of the direct one.
 pub fn forecast(spec: &JobSpec, density: &DensityModel, draft: &Draft, cancelled: Cancelled) -> [Outlook; 2] {
     let plan = &draft.plan;
-    let cells = plan.assign(&density.vectors);
     let mut loads = vec![Load::default(); plan.regions() as usize];
-    for (row, (&cell, sampled)) in cells.iter().zip(&density.sample).enumerate() {
-        let load = &mut loads[plan.region_of(cell) as usize];
+    for (row, (&home, sampled)) in draft.homes.iter().zip(&density.sample).enumerate() {
+        let load = &mut loads[home as usize];
         (load.points, load.sample) = (load.points + sampled.points, load.sample + sampled.rows);
         load.copies = load.copies.max(sampled.points / sampled.searches);
         load.home_seconds += draft.seconds[row];
@@ -97,7 +96,7 @@ pub fn forecast(spec: &JobSpec, density: &DensityModel, draft: &Draft, cancelled
             + RemoteWork::guess(sampled.candidates, draft.remote_queries[row] + STRAY_REMOTE_QUERIES)
                 * (sampled.points * factor.map_or(1.0, f64::from));
     }
-    let members = grouped(loads.len(), cells.iter().map(|&cell| plan.region_of(cell)).zip(0usize..));
+    let members = grouped(loads.len(), draft.homes.iter().copied().zip(0usize..));
     let counted = if loads.len() > 1 { count(spec, density, plan, &members, cancelled) } else { Vec::new() };
     let random = random_probes(density, &counted);
     let remote = share_out(&mut loads, random, spec.points as f64);

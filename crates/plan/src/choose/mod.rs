@@ -4,5 +4,6 @@ mod beyond;
 mod bytes;
 mod count;
 mod disk;
+pub mod early;
 mod forecast;
 pub mod planner;

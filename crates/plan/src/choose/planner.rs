@@ -14,6 +14,7 @@ use kestrel_task::{Exchange, Forecast, JobSpec, PlanSummary, Result, TaskError};
 use libm::{log, pow};
 
 use super::disk::disk;
+use super::early::Early;
 use super::forecast::{Outlook, fits_disk, forecast};
 use crate::build::draft::{Outline, Request, draft};
 use crate::build::grow::Seams;
@@ -27,6 +28,8 @@ struct Trial {
     /// The plan has more regions than this if it tapers, and fewer if the data had no use for them all.
     asked: u32,
     plan: Plan,
+    /// The region of each sampled point.
+    homes: Vec<u32>,
     outlook: Outlook,
     /// What the direct exchange would copy, whether or not it was chosen.
     direct_replication: f64,
@@ -35,6 +38,7 @@ struct Trial {
 struct Planner<'a> {
     spec: &'a JobSpec,
     density: &'a DensityModel,
+    early: Option<&'a Early>,
     seams: Seams,
     /// Once it is, drafts and forecasts are cut short, and none of them is used.
     cancelled: Cancelled<'a>,
@@ -52,13 +56,24 @@ struct Planner<'a> {
 /// A job keeps room for its largest rack, and a retry keeps to what earlier runs have left of the limit, if a plan can
 /// that is not much slower. Any job can be made to copy next to nothing, by giving all of it to one machine, but it would
 /// then not end in its night.
-pub fn choose(spec: &JobSpec, density: &DensityModel, cancelled: Cancelled) -> Result<(Plan, PlanSummary)> {
-    let (usual, has_room_for_a_rack) = choose_under_limit(spec, Loss::Host, density, cancelled)?;
+pub fn choose(
+    spec: &JobSpec,
+    density: &DensityModel,
+    early: Option<&Early>,
+    cancelled: Cancelled,
+) -> Result<(Plan, PlanSummary)> {
+    let (usual, has_room_for_a_rack) = choose_under_limit(spec, Loss::Host, density, early, cancelled)?;
     let seconds = usual.1.chosen.seconds;
     let seconds_max = (THRIFT_SLOWDOWN_MAX * seconds).max(seconds + THRIFT_DELAY_SECONDS);
     let slower = |spec: &JobSpec, loss, will_do: &dyn Fn(&Forecast) -> bool| {
         let deadline_seconds = Some(spec.deadline_seconds.map_or(seconds_max, |own| own.min(seconds_max)));
-        match choose_under_limit(&JobSpec { deadline_seconds, ..spec.clone() }, loss, density, cancelled) {
+        match choose_under_limit(
+            &JobSpec { deadline_seconds, ..spec.clone() },
+            loss,
+            density,
+            early,
+            cancelled,
+        ) {
             // Every attempt that ends must make the same plan.
             Err(TaskError::Cancelled) => Err(TaskError::Cancelled),
             lean => Ok(lean
@@ -115,12 +130,14 @@ fn choose_under_limit(
     job: &JobSpec,
     loss: Loss,
     density: &DensityModel,
+    early: Option<&Early>,
     cancelled: Cancelled,
 ) -> Result<((Plan, PlanSummary), bool)> {
     let spec = &if loss == Loss::Rack { job.clone() } else { without_racks(job) };
     let mut planner = Planner {
         spec,
         density,
+        early,
         seams: Seams::default(),
         cancelled,
         is_clustered: false,
@@ -150,8 +167,8 @@ fn choose_under_limit(
         return Err(TaskError::Cancelled);
     }
     let advice = planner.advice(job, &planner.tried[chosen].outlook.forecast);
-    let Trial { mut plan, outlook, .. } = planner.tried.swap_remove(chosen);
-    plan.cuts = cut_regions(density, &plan, outlook.forecast.layout.segments);
+    let Trial { mut plan, homes, outlook, .. } = planner.tried.swap_remove(chosen);
+    plan.cuts = cut_regions(density, &plan, &homes, outlook.forecast.layout.segments);
     plan.without_support.clone_from(&outlook.without_support);
     let mut alternatives = vec![outlook.forecast.clone()];
     alternatives.extend(planner.tried.into_iter().map(|tried| tried.outlook.forecast));
@@ -177,11 +194,14 @@ fn choose_under_limit(
 impl Planner<'_> {
     fn search(&mut self) {
         let (spec, lost_max) = (self.spec, self.lost_share_max);
-        let (points, most) = (self.density.points(), regions_max(spec));
-        let [fewest, cheap] = [segments_max(spec), cheap_segments(spec)]
-            .map(|segments| regions_for(points, capacity(spec) * f64::from(segments)));
-        let outline =
-            Outline::new(spec, self.density, &self.request(most, true), &mut self.seams, self.cancelled);
+        let (fewest, most) = (regions_holding(spec, self.density, segments_max(spec)), regions_max(spec));
+        let outline = Outline::new(
+            spec,
+            self.density,
+            &request(spec, self.density, most, true),
+            &mut self.seams,
+            self.cancelled,
+        );
         let boundary_share_max =
             if spec.workers == 1 { SMALL_REGIONS_BOUNDARY_SHARE_MAX } else { CLUSTERED_BOUNDARY_SHARE_MAX };
         // An outline knows only the cuts, so it can rule small regions out, but only a draft can rule them in.
@@ -197,7 +217,7 @@ impl Planner<'_> {
                 self.tried.clear();
             }
         }
-        let natural = self.fitting(cheap.next_multiple_of(regions_for_all_nodes(spec)).min(most).max(fewest));
+        let natural = self.fitting(natural_regions(spec, self.density));
         self.natural = Some(natural);
         if is_lean(spec, self.attempt(natural), lost_max) {
             return;
@@ -289,30 +309,13 @@ impl Planner<'_> {
         &self.tried[at].outlook
     }
 
-    fn request(&self, regions: u32, is_clustered: bool) -> Request {
-        let spec = self.spec;
-        let is_tapered = is_clustered && spec.workers > 1 && regions > spec.workers;
-        let mean = self.density.points() / f64::from(regions);
-        let full = capacity(spec) * f64::from(segments_for(spec, mean));
-        let easy = if is_clustered { easy_capacity(spec) } else { full };
-        Request {
-            regions,
-            region_points: (mean / FILL).clamp(FILL * easy, FILL * full),
-            taper_for: is_tapered.then_some(spec.workers),
-            small_pieces: is_tapered,
-            crossing_work_share: match spec.workers {
-                ..=1 => CROSSING_WORK_SHARE_MIN,
-                _ => f64::from(host_workers(spec)).recip().max(CROSSING_WORK_SHARE_MIN),
-            },
-            diagram_parts_max: diagram_parts_max(spec, mean),
-            cores: spec.workers * spec.worker_threads.max(1),
-        }
-    }
-
     /// Drafts a plan, and gives it the faster exchange that it can afford.
     fn make(&mut self, request: Request) -> Trial {
         let spec = self.spec;
-        let mut draft = draft(spec, self.density, &request, &mut self.seams, self.cancelled);
+        let outline = Outline::new(spec, self.density, &request, &mut self.seams, self.cancelled);
+        let early = self.early.and_then(|early| early.answer(&request, &outline));
+        let mut draft =
+            early.unwrap_or_else(|| draft(self.density, &request, outline, &mut self.seams, self.cancelled));
         if spec.regions.is_some() {
             draft.plan.regions = request.regions;
         }
@@ -327,7 +330,7 @@ impl Planner<'_> {
             && spec.max_replication.is_none_or(|limit| direct_replication + worst_error(&direct) <= limit)
             && direct.forecast.seconds <= sketch.forecast.seconds;
         let outlook = if is_direct { direct } else { sketch };
-        Trial { asked: request.regions, plan: draft.plan, outlook, direct_replication }
+        Trial { asked: request.regions, plan: draft.plan, homes: draft.homes, outlook, direct_replication }
     }
 
     /// Larger pieces have fewer borders, which may be all that the direct exchange lacks. All workers wait
@@ -351,7 +354,7 @@ impl Planner<'_> {
     }
 
     fn trial(&mut self, regions: u32) -> Trial {
-        let mut request = self.request(regions, self.is_clustered);
+        let mut request = request(self.spec, self.density, regions, self.is_clustered);
         let mut made = self.make(request);
         if let Some(coarser) = self.coarsen_for_direct(request, &made) {
             (request, made) = coarser;
@@ -403,6 +406,38 @@ impl Planner<'_> {
             (!roomy, !stored, stored && !timely, stored && timely && !lean, measure.to_bits())
         };
         (0..self.tried.len()).min_by_key(|&at| rank(at)).expect("a plan was tried")
+    }
+}
+
+/// The fewest regions that hold the points, if each has so many segments.
+fn regions_holding(spec: &JobSpec, density: &DensityModel, segments: u32) -> u32 {
+    regions_for(density.points(), capacity(spec) * f64::from(segments))
+}
+
+/// The count to try first on connected data: as many regions for each node as keep their segments cheap.
+pub fn natural_regions(spec: &JobSpec, density: &DensityModel) -> u32 {
+    let [fewest, cheap] =
+        [segments_max(spec), cheap_segments(spec)].map(|segments| regions_holding(spec, density, segments));
+    cheap.next_multiple_of(regions_for_all_nodes(spec)).min(regions_max(spec)).max(fewest)
+}
+
+/// What a draft of so many regions is asked for.
+pub fn request(spec: &JobSpec, density: &DensityModel, regions: u32, is_clustered: bool) -> Request {
+    let is_tapered = is_clustered && spec.workers > 1 && regions > spec.workers;
+    let mean = density.points() / f64::from(regions);
+    let full = capacity(spec) * f64::from(segments_for(spec, mean));
+    let easy = if is_clustered { easy_capacity(spec) } else { full };
+    Request {
+        regions,
+        region_points: (mean / FILL).clamp(FILL * easy, FILL * full),
+        taper_for: is_tapered.then_some(spec.workers),
+        small_pieces: is_tapered,
+        crossing_work_share: match spec.workers {
+            ..=1 => CROSSING_WORK_SHARE_MIN,
+            _ => f64::from(host_workers(spec)).recip().max(CROSSING_WORK_SHARE_MIN),
+        },
+        diagram_parts_max: diagram_parts_max(spec, mean),
+        cores: spec.workers * spec.worker_threads.max(1),
     }
 }
 

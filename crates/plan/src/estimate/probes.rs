@@ -123,6 +123,11 @@ pub struct Scanned {
 }
 
 impl Scanned {
+    /// What is known before the scan.
+    pub fn nothing(survey: &Survey) -> Self {
+        Self { neighbourhoods: vec![Neighbourhood::default(); survey.probes], id_ranges: Vec::new() }
+    }
+
     /// Gathers the shards' files by probe.
     pub fn read(survey: &Survey, files: &dyn Files) -> Result<Self> {
         let (dim, shards) = (survey.sample.dim, NEARBY.read(files, 0)?);

@@ -11,6 +11,7 @@ use std::sync::Mutex;
 use arrow_array::RecordBatch;
 use kestrel_partition::Plan;
 use kestrel_search::Points;
+use kestrel_task::messages::DRAFT;
 use kestrel_task::{
     Files, Graph, Input, JobSpec, Kind, PlanSummary, Result, Section, Stage, StageSpec, TaskId, presample_of,
 };
@@ -84,6 +85,8 @@ impl Files for Task<'_> {
 
 pub struct Planned {
     pub plan: Plan,
+    /// The plan that was drafted beside the scan, if any.
+    pub draft: Option<Plan>,
     pub summary: PlanSummary,
     pub files: Shelf,
     /// The CPU time of each stage.
@@ -118,7 +121,8 @@ fn try_round_zero(spec: &JobSpec, source: Source, is_cancelled: IsCancelled) -> 
         seconds.push((stage, start.elapsed().as_secs_f64()));
     }
     let plan = Plan::read(&task(Stage::Route, 0)).unwrap();
-    Ok(Planned { plan, summary: summary.unwrap(), files: shelf.into_inner().unwrap(), seconds })
+    let draft = DRAFT.read_one(&task(Stage::Plan, 0), 0)?.and_then(|draft| Plan::of_tree(draft.tree));
+    Ok(Planned { plan, draft, summary: summary.unwrap(), files: shelf.into_inner().unwrap(), seconds })
 }
 
 /// A job on a cluster of one-core nodes of 4 GiB, with default options.

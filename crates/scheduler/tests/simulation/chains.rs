@@ -6,6 +6,7 @@ use kestrel_task::{Kind, Stage};
 use rayon::prelude::*;
 
 use crate::faults::{Fault, Trouble};
+use crate::machines::Machine;
 use crate::model::Model;
 use crate::world::World;
 
@@ -23,6 +24,39 @@ fn a_stage_of_shards_takes_about_one_call_for_each_node_and_moves_few_shards() {
         let calls = BTreeSet::from_iter(world.calls.values().filter(|call| call.0 == stage)).len();
         assert!(calls < 3 * NODES as usize / 2, "{stage:?} took {calls} calls");
     }
+}
+
+#[test]
+fn one_node_runs_all_the_single_tasks_of_the_plan_and_no_scan_waits_behind_its_draft() {
+    let model = Model::new(0, NODES, SHARDS, 8);
+    let report = World::lifelike(&model, 1, 0).run(&[]).unwrap();
+    let spans = |stage| report.timeline.iter().filter(move |span| span.task.stage == stage);
+    let [survey, limit, draft, plan] =
+        [Stage::Survey, Stage::Limit, Stage::Draft, Stage::Plan].map(|stage| spans(stage).next().unwrap());
+    assert_eq!([&limit.node, &draft.node, &plan.node], [&survey.node; 3]);
+    assert!(spans(Stage::Scan).any(|scan| scan.start < draft.end));
+    assert!(spans(Stage::Scan).all(|scan| scan.node != draft.node || scan.start >= draft.end));
+}
+
+#[test]
+fn no_fault_of_the_node_that_drafts_changes_the_result_or_is_waited_out() {
+    let model = Model::new(0, 32, 64, 8);
+    let calm = World::lifelike(&model, 1, 0).run(&[]).unwrap();
+    Trouble::ALL.into_par_iter().for_each(|trouble| {
+        let mut has_struck = false;
+        let ending = World::lifelike(&model, 1, 0).run_with(|world| {
+            let drafts = |machine: &Machine| {
+                machine.running.iter().any(|task| task.assignment.task.stage == Stage::Draft)
+            };
+            if let Some(node) = world.machines.all.iter().position(drafts).filter(|_| !has_struck) {
+                world.switch(Fault { trouble, node, start: 0.0, end: f64::INFINITY }, true);
+                has_struck = true;
+            }
+        });
+        let report = ending.unwrap_or_else(|failure| panic!("{trouble:?}: {failure:?}"));
+        assert!(has_struck && report.digest == calm.digest, "{trouble:?}");
+        assert!(report.seconds < calm.seconds + 20.0, "{trouble:?}: {} s", report.seconds);
+    });
 }
 
 #[test]

@@ -498,13 +498,14 @@ impl Model {
             }
             (1, Width::Regions) => 0.4 * self.region_seconds(task.index),
             (1, Width::Shards) => 0.4,
+            _ if task.stage == Stage::Draft => 0.3,
             // `shrink` does most of what a sender must do before the last pass.
             _ if task.stage == Stage::Complete => 0.03,
             // Most regions get little of a shuffle, and a few get nearly all.
             (2 | 3, Width::Segments) if hash((self.seed, task.index, "mail")).is_multiple_of(8) => 0.5,
             _ => 0.03,
         };
-        usual * Dice(hash((self.seed, task))).between(0.85, 1.15)
+        usual * Dice(hash((self.seed, isize::from(task.stage.seed()), task.index))).between(0.85, 1.15)
     }
 
     pub fn output(&self, task: TaskId, wanted: &[Kind]) -> TaskOutput {

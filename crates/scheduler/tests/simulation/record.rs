@@ -148,7 +148,8 @@ impl Record {
     }
 
     fn cost(&self, task: TaskId) -> Cost {
-        let costs = &self.costs[&task.stage];
+        // An older report has no `draft`, whose time is then in its `plan`.
+        let Some(costs) = self.costs.get(&task.stage) else { return Cost::default() };
         costs[task.index as usize % costs.len()]
     }
 

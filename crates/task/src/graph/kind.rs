@@ -173,6 +173,8 @@ pub enum Kind {
     MatchLeads,
     /// The same, of only the sketches that are known to survive.
     RematchLeads,
+    /// A plan that was made before the scan, and has yet to be forecast.
+    Draft,
 }
 
 /// How a file's bytes are counted.
@@ -221,7 +223,7 @@ impl Kind {
             K::Sample | K::ProbeSample | K::Survey | K::Probes | K::Hits | K::Plan | K::Settled => {
                 Class::Control
             }
-            K::Limits | K::Nearby | K::Prices | K::Rules => Class::Control,
+            K::Limits | K::Draft | K::Nearby | K::Prices | K::Rules => Class::Control,
             K::Points
             | K::Ids
             | K::IdCollisions

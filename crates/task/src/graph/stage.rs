@@ -18,6 +18,8 @@ pub enum Stage {
     Probe,
     /// Finds for each probe a distance within which the whole dataset has about a hundred points.
     Limit,
+    /// In a large cluster: makes the plan that is likeliest to be chosen, while the shards are scanned.
+    Draft,
     /// Looks for those points in a whole shard.
     Scan,
     /// Chooses pivots and regions, and forecasts.
@@ -103,6 +105,11 @@ pub enum Stage {
 }
 
 impl Stage {
+    /// A seed for what is drawn for each stage, such as its mirrors. A stage that is added leaves the others theirs.
+    pub const fn seed(self) -> u8 {
+        self as u8 - (self as u8 >= Stage::Draft as u8) as u8
+    }
+
     /// For a stage of scouts, the one whose leads they find. Any other stands for itself.
     pub const fn served(self) -> Stage {
         match self {

@@ -79,6 +79,30 @@ pub const LIMITS: Channel<Limits> = Channel::new(Kind::Limits);
 #[derive(Serialize, Deserialize)]
 pub struct Limits(#[serde(with = "raw")] pub Vec<f32>);
 
+/// From `draft` to `plan`, under key 0.
+pub const DRAFT: Channel<EarlyDraft> = Channel::new(Kind::Draft);
+
+/// A plan that was made from the sample alone. Its lists have an entry for each distinct sampled vector.
+#[derive(Serialize, Deserialize)]
+pub struct EarlyDraft {
+    /// The regions that were asked for.
+    pub regions: u32,
+    /// The most points that one was to hold.
+    pub region_points: f64,
+    /// The typical radius that it assumed.
+    pub radius: f64,
+    /// A [`PlanBlock::Tree`].
+    pub tree: PlanBlock,
+    /// The vector's region.
+    #[serde(with = "raw")]
+    pub homes: Vec<u32>,
+    /// A guess at its remote queries.
+    #[serde(with = "raw")]
+    pub remote_queries: Vec<f64>,
+    /// Its work after the home search, over the mean of its cloud's, if that was counted.
+    pub later_factors: Vec<Option<f32>>,
+}
+
 /// From `plan` to every later task, under the key [`PlanBlock::TREE`] or [`PlanBlock::LAYOUT`].
 pub const PLAN: Channel<PlanBlock> = Channel::new(Kind::Plan);
 
