@@ -1,4 +1,4 @@
-"""Looks for an id that two batches share while their job is being planned, so that it fails before its search.
+"""Looks for an id that two batches share as their job begins, so that it fails early.
 
 The job does not wait for this, and does not rely on it. Its own tasks check the ids too, but only on idle nodes, and so late.
 """
@@ -18,6 +18,9 @@ log = logging.getLogger(__name__)
 #: Every store reads its ids once for each bucket, on the core that round 0 needs. With 4 GiB a node, so many hold all of
 #: 130 million ids. Beyond that they are a sample, which still finds a replayed batch. See journal/designs/chains.md.
 _BUCKETS_MAX = 4
+#: With more points than this, a bucket takes its worker's core for seconds, and each barrier of the plan would wait for
+#: that worker. So the check begins once the shards have been routed. See journal/designs/cheaper-plans.md.
+_PROMPT_POINTS_MAX = 100_000_000
 
 
 class EarlyCheck:
@@ -27,15 +30,28 @@ class EarlyCheck:
         #: If it has found a repeat: the job's ending, as the schedule would give it.
         self.ending: dict[str, object] | None = None
         self._closed = threading.Event()
+        self._may_begin = threading.Event()
+        self._shards = 0
 
     def start(self, context: Context, snapshot: Snapshot) -> None:
         """Does nothing for one batch, which `ingest` has checked, nor for batches with keys, which the coordinator has."""
+        self._shards = len(snapshot.shards)
+        if snapshot.points <= _PROMPT_POINTS_MAX:
+            self._may_begin.set()
         if len(snapshot.batches) > 1 and not all(batch.key for batch in snapshot.batches):
             threading.Thread(
                 target=self._look, args=(context, snapshot), name="early check", daemon=True
             ).start()
 
+    def note_progress(self, tasks_done: int) -> None:
+        """Takes note of how many tasks of round 1 have run. The first are those of `route`, one for each shard."""
+        if tasks_done >= self._shards:
+            self._may_begin.set()
+
     def _look(self, context: Context, snapshot: Snapshot) -> None:
+        self._may_begin.wait()
+        if self._closed.is_set():
+            return
         # These load NumPy, which an idle worker does without.
         from kestrel.cluster.jobs.shared_numbers import shared_numbers
         from kestrel.cluster.storage.scans import Held, key, packed, scan
@@ -76,3 +92,4 @@ class EarlyCheck:
     def close(self) -> None:
         """Has the thread end soon."""
         self._closed.set()
+        self._may_begin.set()

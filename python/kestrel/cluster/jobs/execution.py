@@ -161,6 +161,7 @@ class Execution:
                     driver.has_successor = self._goes_on(job)
                     return
                 publisher.offer(driver)
+                early_check.note_progress(publisher.tasks_done(1))
                 if not plan and (plan := driver.schedule.plan()):
                     to_write = json.loads(plan)["chosen"]["disk_bytes"] * (1 - earlier.get("progress", 0.0))
                     driver.in_background(partial(self._clear_disks, job.spec, to_write))

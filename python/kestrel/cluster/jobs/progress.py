@@ -61,6 +61,10 @@ class Publisher:
         """The number of a shard that the job needs and cannot read, by the latest progress."""
         return self._latest.get("lost_shard")
 
+    def tasks_done(self, round_number: int) -> int:
+        """How many of a round's tasks have run, by the latest progress."""
+        return int(self._latest.get("rounds", {}).get(str(round_number), [0])[0])
+
     def offer(self, driver: Driver) -> None:
         """Called after every step. A new round goes out at once. So does a crash, since its task may come here next."""
         now, old = driver.now(), self._latest
