@@ -63,6 +63,9 @@ struct Options {
     /// give the plan the job's real bytes, in place of its recorded forecast
     #[argh(switch)]
     true_forecast: bool,
+    /// make the machines' speeds differ, with this standard deviation of their logarithms
+    #[argh(option, from_str_fn(parse_factor))]
+    speed_spread: Option<f64>,
     /// draws the random moments and machines, and where shards lie
     #[argh(option, default = "0")]
     seed: u64,
@@ -121,6 +124,7 @@ fn replay(options: Options) -> Result<(), String> {
         losses: Vec::new(),
         rack_machines: options.rack.get(),
         has_shards_across_racks: options.shards_across_racks,
+        speed_spread: options.speed_spread.unwrap_or(0.0),
         seed,
     };
     if options.lose_random > 0 {

@@ -1,12 +1,12 @@
 //! Many nodes with several shards each, whose tasks are sent in chains.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use kestrel_task::{Kind, Stage};
 use rayon::prelude::*;
 
 use crate::faults::{Fault, Trouble};
-use crate::machines::Machine;
+use crate::machines::{Machine, number};
 use crate::model::Model;
 use crate::world::World;
 
@@ -28,7 +28,7 @@ fn a_stage_of_shards_takes_about_one_call_for_each_node_and_moves_few_shards() {
 
 #[test]
 fn one_node_runs_all_the_single_tasks_of_the_plan_and_no_scan_waits_behind_its_draft() {
-    let model = Model::new(0, NODES, SHARDS, 8);
+    let model = Model::with_parts(0, 48, 300, 8, 8);
     let report = World::lifelike(&model, 1, 0).run(&[]).unwrap();
     let spans = |stage| report.timeline.iter().filter(move |span| span.task.stage == stage);
     let [survey, limit, draft, plan] =
@@ -40,7 +40,7 @@ fn one_node_runs_all_the_single_tasks_of_the_plan_and_no_scan_waits_behind_its_d
 
 #[test]
 fn no_fault_of_the_node_that_drafts_changes_the_result_or_is_waited_out() {
-    let model = Model::new(0, 32, 64, 8);
+    let model = Model::with_parts(0, 32, 64, 4, 8);
     let calm = World::lifelike(&model, 1, 0).run(&[]).unwrap();
     Trouble::ALL.into_par_iter().for_each(|trouble| {
         let mut has_struck = false;
@@ -74,4 +74,19 @@ fn no_fault_in_the_middle_of_a_chain_changes_the_result_or_is_waited_out() {
         assert!(fault.is_none() && report.digest == calm.digest, "{trouble:?} in {stage:?}");
         assert!(report.seconds < calm.seconds + 20.0, "{trouble:?} in {stage:?}: {} s", report.seconds);
     });
+}
+
+#[test]
+fn the_nodes_that_routed_slowest_get_no_region_and_the_fastest_gets_the_longest_search() {
+    let model = Model::with_parts(0, 36, 216, 34, 8);
+    let mut world = World::lifelike(&model, 1, 0);
+    for (node, extra_time) in [(3, 0.3), (7, 0.3), (20, -0.3)] {
+        world.machines.all[node].extra_time = extra_time;
+    }
+    let report = world.run(&[]).unwrap();
+    let indexings = report.timeline.iter().filter(|span| span.task.stage == Stage::Index);
+    let regions = BTreeMap::from_iter(indexings.map(|span| (number(&span.node), span.task.index as usize)));
+    assert_eq!(Vec::from_iter((0..36).filter(|node| !regions.contains_key(node))), [3, 7]);
+    let seconds = &report.plan.as_ref().unwrap().region_seconds;
+    assert!(seconds.iter().all(|other| *other <= seconds[regions[&20]]));
 }
