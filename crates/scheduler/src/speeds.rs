@@ -15,6 +15,10 @@ const TIMED_SECONDS_MIN: f64 = 1.0;
 /// And only once so many nodes have. Among fewer, the slowest is seldom far from the rest.
 const TIMED_NODES_MIN: usize = 32;
 
+/// And only if the slowest tenth took this many times as long as the fastest. Less may be the luck of a few shards. Recorded
+/// jobs on 400 machines had 1.33 and more.
+const UNEVEN_RATIO_MIN: f64 = 1.25;
+
 /// For each node, the CPU seconds that it has spent in `route`, and the points that it has routed in them.
 #[derive(Default)]
 pub struct Speeds(Vec<(f64, u64)>);
@@ -38,14 +42,16 @@ impl Speeds {
             (seconds >= TIMED_SECONDS_MIN).then(|| (seconds / points.max(1) as f64).to_bits())
         };
         let mut rates = Vec::from_iter(job.nodes.ids().filter_map(rate));
+        rates.sort_unstable();
+        let tenth = |tenths: usize| f64::from_bits(rates[rates.len() * tenths / 10]);
+        let is_uneven = rates.len() >= TIMED_NODES_MIN && tenth(9) > UNEVEN_RATIO_MIN * tenth(1);
         let has_one_each = job.graph.regions() as usize <= job.nodes.ids().len();
-        let Some(plan) = job.plan().filter(|_| has_one_each && rates.len() >= TIMED_NODES_MIN) else {
+        let Some(plan) = job.plan().filter(|_| is_uneven && has_one_each) else {
             return vec![0; job.nodes.ids().len()];
         };
         open.sort_by_key(|&region| {
             Reverse(plan.region_seconds.get(region as usize).map(|seconds| seconds.to_bits()))
         });
-        rates.sort_unstable();
         let place =
             |node| rate(node).map_or(rates.len() / 2, |own| rates.partition_point(|other| *other < own));
         job.nodes.ids().map(place).collect()

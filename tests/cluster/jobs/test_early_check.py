@@ -39,3 +39,19 @@ def test_a_sample_of_many_buckets_finds_a_replay_and_the_failure_counts_the_repe
     rig.arm("task.sample.start", "always hold")
     with pytest.raises(errors.JobFailedError, match="in both batch mon and batch tue.*40 in all"):
         rig.client.run("cards", "strict", 1, insist=True)
+
+
+def test_a_large_job_looks_once_it_is_routed_and_does_not_wait_for_its_own_check(
+    start_rig, tmp_path, monkeypatch
+):
+    # This makes any job count as large.
+    (tmp_path / "sitecustomize.py").write_text(
+        "from kestrel.cluster.jobs import early_check\nearly_check._PROMPT_POINTS_MAX = 0\n"
+    )
+    monkeypatch.setenv("PYTHONPATH", str(tmp_path))
+    rig = start_rig(3, 3, stall_seconds=60)
+    rig.client.ingest("cards", first := rig.points(500), batch="mon")
+    rig.client.ingest("cards", pa.concat_tables([rig.points(500, 500), first.slice(7, 2)]), batch="tue")
+    rig.arm("task.check-ids.start", "always hold")
+    with pytest.raises(errors.JobFailedError, match="in both batch mon and batch tue.*2 in all"):
+        rig.client.run("cards", "strict", 1)

@@ -80,8 +80,12 @@ fn no_fault_in_the_middle_of_a_chain_changes_the_result_or_is_waited_out() {
 fn the_nodes_that_routed_slowest_get_no_region_and_the_fastest_gets_the_longest_search() {
     let model = Model::with_parts(0, 36, 216, 34, 8);
     let mut world = World::lifelike(&model, 1, 0);
-    for (node, extra_time) in [(3, 0.3), (7, 0.3), (20, -0.3)] {
-        world.machines.all[node].extra_time = extra_time;
+    for (node, machine) in world.machines.all.iter_mut().enumerate() {
+        machine.extra_time = match node {
+            3 | 7 => 0.5,
+            20 => -0.5,
+            _ => [-0.2, 0.1][node % 2],
+        };
     }
     let report = world.run(&[]).unwrap();
     let indexings = report.timeline.iter().filter(|span| span.task.stage == Stage::Index);
