@@ -122,9 +122,7 @@ fn a_tenth_of_the_hosts_with_small_regions_cost_at_most_a_quarter_more_time() {
 }
 
 /// A quarter of this job is in tasks that no helper can take, which an heir must run for two regions.
-/// This aim for speed was met only by passing the limit on replication.
 #[test]
-#[should_panic(expected = "cost(NOTICE_SECONDS) < 0.5 * cost(NO_NOTICE)")]
 fn notice_halves_the_cost_of_a_tenth_of_the_hosts_where_helpers_can_do_least() {
     assert_notice_halves_the_cost(Some(2.0));
 }

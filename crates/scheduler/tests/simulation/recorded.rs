@@ -111,14 +111,11 @@ fn a_recorded_job_with_scouts_and_four_losses_stays_under_the_limit() {
     assert!(job.replication < 2.0, "{}", job.replication);
 }
 
-/// An aim for speed that is not met. The limit keeps room for four more losses, so the last lost region gets no helper.
 #[test]
-#[should_panic(expected = "times as long")]
 fn a_recorded_job_with_scouts_and_four_losses_takes_about_its_real_time() {
     let (report, job) = four_losses();
     let ratio = job.seconds / report.seconds;
-    assert!((0.85..1.2).contains(&ratio), "{ratio} is not the known miss");
-    assert!(ratio < 1.0, "the replay took {ratio} times as long");
+    assert!((0.85..1.0).contains(&ratio), "the replay took {ratio} times as long");
 }
 
 #[test]
