@@ -71,6 +71,8 @@ Each entry records one decision: the problem, the options with their numbers, th
 | [replay](replay.md) | Can the simulation show what 400 separate machines did? | Yes, from their report: `match` to within 1%, and a loss to within 7%. It has the baseline for losses, racks and 1,000 machines. | Yes. |
 | [cheap-steps](cheap-steps.md) | Why did a step of the schedule take 17 ms at 400 machines? | Garbage collection, and walks over every file. It now takes a quarter of that. | Yes. |
 | [first-minute](first-minute.md) | Why did 400 machines start slowly, and wait at the end? | A ping's limit of one second, a blind limit on `plan`, and a second copy that was sent last. | Yes, but the remedies are untimed. |
+| [cheaper-plans](cheaper-plans.md) | Why was nothing routed for 35 s? | Four nodes searched for repeated ids, and the plan waited for the scan. Draft beside it, against nearby faces only. | In CPU time, on one machine. |
+| [dealing-by-speed](dealing-by-speed.md) | Which machine gets which region? | The longest search goes to the one that routed fastest. | In the replay. |
 | [chains](chains.md) | Why did a coordinator of one core cost the first two minutes? | It made a call for each shard's task, and nodes waited for it after each part. Tasks now go in chains. | Yes. |
 | [quiet-cores](quiet-cores.md) | What else runs on a worker's one core? | Pings that grow with the cluster, now rarer, and the machines' own network. A lost region's `sketch` is also redone in one piece. | Yes. |
 | [etcd-load](etcd-load.md) | On what did etcd's leader use 0.6 of a core? | Idle clients' checks, renewals and probes. They now take 0.24. | Yes. |
