@@ -254,19 +254,11 @@ impl<'a, S: Simd> Nearest<'a, S> {
         }
     }
 
-    /// Sets a block's reaches from its limits. The longest error of its members stands for that of each.
+    /// Sets a block's reaches from its limits.
     fn renew(&self, asker: &mut Asker) {
         let (simd, group, lists) =
             (self.simd, self.all[asker.number], self.lock(asker.number).expect("it is asking"));
-        let reaches = &mut asker.block.reaches;
-        vectorised!(simd, {
-            let reverse = reaches_for(simd, simd.splat(0.0), group.error);
-            reaches.tiles.clear();
-            for &limits in lists.limits() {
-                reaches.tiles.push([reaches_for(simd, limits, group.error), reverse]);
-            }
-            reaches.close(simd, &group.cluster);
-        });
+        vectorised!(simd, set_block_reaches(simd, group, lists.limits(), &mut asker.block.reaches));
         asker.changes = lists.changes;
     }
 
@@ -366,6 +358,17 @@ impl<'a, S: Simd> Nearest<'a, S> {
         spill.par_sort_unstable();
         Shortlisted { limits, squares_per_unit: f64::from(self.groups.space.per_length).powi(-2), spill }
     }
+}
+
+/// Those of a group as a block, given its members' limits. The longest of their errors stands for that of each.
+#[inline(always)]
+pub(super) fn set_block_reaches<S: Simd>(simd: S, group: &Group, limits: &[Floats], reaches: &mut Reaches) {
+    let reverse = reaches_for(simd, simd.splat(0.0), group.error);
+    reaches.tiles.clear();
+    for &limits in limits {
+        reaches.tiles.push([reaches_for(simd, limits, group.error), reverse]);
+    }
+    reaches.close(simd, &group.cluster);
 }
 
 /// The reaches of members with these limits and at most this error, with the share for rounding.

@@ -1,7 +1,7 @@
 //! The search for each point's nearest: its two margins, and then whole searches.
 
-use super::super::nearest::reaches_for;
-use super::super::shortlists::{limit_for, square};
+use super::super::nearest::{reaches_for, set_block_reaches};
+use super::super::shortlists::{Offer, Shortlists, limit_for, square};
 use super::*;
 use crate::Lists;
 use crate::query::Wanted;
@@ -36,6 +36,30 @@ fn reaches_cover_the_limits_and_the_error() {
         assert!(f64::from(reach) / f64::from(1.0 + ROUNDING) >= f64::from(limit).sqrt() + f64::from(error));
     }
     assert_eq!(reaches_for(Portable, Portable.splat(NEVER), 1.0).0[0], NEVER);
+}
+
+#[test]
+fn a_block_has_its_error_in_both_ways() {
+    let coords = cloud(&mut Random(1), LANES, 5, 5, [1.0, 0.0]);
+    let vectors = Matrix { dim: 5, coords: &coords };
+    let group = Group::new(Portable, &space_of(vectors, &[0.0; 5], 4.0), vectors, (0..16).collect(), 0.0);
+    let mut reaches = Reaches::default();
+    set_block_reaches(Portable, &group, &[Portable.splat(4.0)], &mut reaches);
+    let [forward, reverse] = reaches.tiles[0].map(|reaches| reaches.0[0]);
+    assert!(group.error > 1e-3 && forward >= 2.0 + group.error && reverse >= group.error);
+}
+
+/// The second member's neighbour is within its guess, but one that ties with it may not be.
+#[test]
+fn only_a_member_whose_limit_has_fallen_below_its_guess_is_done() {
+    let (mut keys, mut done) = ([0.0; 3], Vec::new());
+    let mut lists = Shortlists::new(1, keys.chunks_mut(1).collect());
+    lists.begin(&[Portable.splat(1.0)]);
+    let mut offers =
+        [(0, 0.9), (1, limit_for(1.0))].map(|(member, square)| Offer { member, square, entry: 7 });
+    lists.offer(Portable, &mut offers);
+    assert_eq!(lists.end(|member, limit| done.push((member, limit))).count(), 0);
+    assert_eq!(done, [(0, limit_for(0.9))]);
 }
 
 /// Holds eager searches of everything, of a range and of some flags against brute force. Returns the share of the entries that the
