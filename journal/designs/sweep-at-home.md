@@ -45,6 +45,13 @@ on the machine changed the same run by a factor of two. Each pair gave the same 
 Whole searches include making the groups, and parts do not. Most rows predate cheaper offers, which gave another 4%: fixed arrays in place of pushes, and no branch in a limit's update.
 `cards` has no patch that is swept. So the walk stays below 12 million coordinates (22 million for parts), with any kernel but AVX2, and above 256 neighbours. From 40 neighbours on it has no seeds, and there every kernel sweeps.
 
+**A whole job.** 18.1M dense points in 8 regions, with default parts, ran once beside `68381c1c` on the same five cores. Both had the digest `bf3bb8d7` and a replication of 1.153 or 1.154.
+It took 729 CPU seconds for 842. Round 1 took 368 for 500, but round 2 took **245 for 213**. The two jobs were in that round at different times, and round 3, whose code we did not touch, differed by a quarter the other way.
+Replays of the same joins on one core had been level, at 25.0 µs a sketch. So we take it for the machine's load, but a quiet machine has yet to confirm that.
+
+**Exactness.** A model that had not written the proof read it, and found no hole. Of twelve planted errors, the first tests caught eight. Two more tests aim at three of the rest, though we did not plant those again.
+The last shortens by 0.02% the limit with which a shortlisted point walks through the patches that are not swept, and no test sees it.
+
 ## Why parts gain so little
 
 These are counts for each point of the dense region, so the machine's load does not show. A *test* is one query against 16 points.
