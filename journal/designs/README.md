@@ -20,6 +20,7 @@ Each entry records one decision: the problem, the options with their numbers, th
 | [even-hosts](even-hosts.md) | How can the rules follow the hosts' real speeds? | Record the measured pace once, and treat it as input. | Yes. |
 | [senders-in-order](senders-in-order.md) | Why do machines stand idle before the last sketch? | Most parts waited for every sender. Each now waits for a few that end together. | Yes. |
 | [segments](segments.md) | How can a region be larger than its node's memory? | As several indexes, which a receiver searches in turn. | Yes. |
+| [peak-disk](peak-disk.md) | How much disk does a job need? | Its fullest moment, which more segments can lower. | Yes. |
 | [exchange](exchange.md) | How did regions complete each other's lists at first? | Sketch every visit, shrink the radii, and lend the missing bits. | No: replaced by half depth. |
 | [direct-exchange](direct-exchange.md) | What can spare bytes buy? | Whole points, in one pass. | The choice and its budget do. The protocol was replaced. |
 | [codec](codec.md) | How few bytes can a point travel in? | Predict it from its neighbours and its own earlier coordinates. | Yes. |
@@ -114,6 +115,8 @@ Each entry records one decision: the problem, the options with their numbers, th
 | [one-admission](one-admission.md) | May this batch join its dataset? | One rule decides, for ingest and for adoption. | Yes. |
 | [replacing-a-result](replacing-a-result.md) | How is a committed result replaced? | By one commit, and never by deleting it first. | Yes. |
 | [a-nights-days](a-nights-days.md) | Which days may a night touch? | A window with two ends, which is checked before anything changes. | Yes. |
+| [night-command](night-command.md) | What must a night remember, and how does a job leave rows out? | One record for each day, under a lock. Tasks skip rows by a bitmap. | Yes. |
+| [two-views](two-views.md) | How are frauds that vouch for themselves listed beside the others? | In turns, from a second view that keeps to rows which hide in their own day. | Yes. |
 | [any-number-of-repeats](any-number-of-repeats.md) | How does a result record the rows that it left out? | In bitmaps, in a file of its own. | Yes. |
 | [many-batches](many-batches.md) | What must not grow with 12,000 batches? | A request to etcd, and the cost of one ingest. | Yes. |
 | [when-a-host-leaves](when-a-host-leaves.md) | When may a host with notice leave? | Once hosts that stay have read back every stored file on its disks. | Yes. |
