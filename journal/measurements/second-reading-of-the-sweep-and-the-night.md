@@ -71,7 +71,11 @@ They used builds that had the changes to the sweep, segments, syncing and the cl
 | Each reader of a job `--without`, against a dataset that never had those rows; also after the result's files were destroyed and made again | 2 jobs | None |
 | Nights with null, padded, float and dictionary cards, keys, a mended feed, a million frozen cards, eight kills, a restore, and two at once | 12 stories | The two finds |
 | Clients recorded under power cuts, notices, a pause and a cut-off coordinator | 8 faults, 271 commands, 15 jobs | None |
-| `python -m tests.faults campaign` | Seeds 11000731402, 11000731407, 8000731404 | None |
+| `python -m tests.faults campaign` | Seeds 11000731402, 11000731407, 8000731404 and 2000731408 | No row. The last seed failed, as told below |
+
+Seed 2000731408 failed "never hangs": three runs outlasted their client's 180 s, at a load of over 300 on 32 cores. The first waited about 66 s in the queue,
+made steady progress, and was then held at `commit.before` by a fault. Its commit was refused, and it committed a minute later. The other two were queued behind it.
+So the crowd is the likely cause, but the seed was not run again on a quiet machine.
 
 Repeating an old batch with `--model` exits with 0 and records no model, so only the next new batch protects the dataset.
 
