@@ -15,6 +15,7 @@ Each had been idle for 40 s in the mean when the last sketch came, and then had 
 | Its replication, with the same digest | 1.996 and 1.995 |
 
 The replay infers each part's senders from when it began, so it cannot show this change, and one machine has no such waits.
+[On the next 400 machines](../measurements/where-the-time-goes.md#after-the-first-remedies) that idle time fell from 40 s to 4, with the longest searches also dealt to the fastest machines.
 
 ## Not taken
 

@@ -115,3 +115,5 @@ The schedule then ran the task on another node, which copied the region's index 
 |---|---|
 | On `a10d0195`, beside other work, at a load of 500 to 800 | Failed. Two files were called `test_watch.py`, a page did not build, and one Ray node missed its 30 s to start. The first two are mended, and each such node now has a session of its own. |
 | With the sweep, from a fresh clone | Failed, by the stall above, and by the two files, which were renamed while it ran. All else passed. The test of the stall then passed 6 of 6. |
+| On `086f1ea4`, beside other work, at a load of 350 to 680 | Stopped at 99% of the clusters' tests. Four failed, all because the new rule for counters refused their data. None failed by chance. |
+| With the night and the shorter start, from a fresh clone | Failed twice. `test_silent_holder.py` imported a module that had gone; once ported, it showed that the new one waited twice for a silent holder, which is mended. And in `test_partners.py` a node answered two pings after SIGSTOP had been sent: on crowded cores the signal waits for one thread, while the others run. The test now waits until the node has stopped. Each file's changed tests then passed ten runs. |

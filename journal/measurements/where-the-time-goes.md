@@ -73,7 +73,7 @@ On the larger hosts, etcd's meters showed the load at rest, for each second and 
 | 170 calls for a member's status | A client probes a member that it has not heard for 1.1 s, so before nearly each of those. |
 | 60 checks, 50 renewals | The leases. |
 
-That took half a core on each member, before the tunnels' share. Nodes now mirror that key, and ask nothing while idle. During the ingests each member also sent 3,000 events a second, since every node follows every manifest. That grows with the square of the cluster, and is not mended.
+That took half a core on each member, before the tunnels' share. Nodes now mirror that key, and ask nothing while idle. [That was not enough](#etcd-collapsed-again). During the ingests each member also sent 3,000 events a second, since every node follows every manifest. That grows with the square of the cluster, and is not mended.
 
 We also lost ten minutes to our own script, which called `etcd found` before the first host answered, and then started the other 395.
 
@@ -81,3 +81,72 @@ We also lost ten minutes to our own script, which called `etcd found` before the
 
 **The question.** Does etcd now hold on hosts of one core, through 400 ingests at once? And what do the senders' order, the shorter start and the cheaper closing stages gain, on the same seed?
 Each acts on waits that only separate machines have, and the replay cannot show the first.
+
+**The answer: 540 s at a replication of 1.67, with the same digest** (`1200m-400-machines-in-order`). The limit is the same 55 s, and the even time is now 235 s. The seed, the loss and the kind of machine were as above, but it was another set of them, and etcd again needed its larger hosts.
+We did not run `verify`, since the digest is that of the verified job. The ingests took 27 s at the median, 43 at the 99th percentile, and 50 at most.
+
+| Phase | Half done, s | 90% | Last | Worker | Stores and control | Network | Stolen | Idle | They wait for | The last are last for |
+|---|---|---|---|---|---|---|---|---|---|---|
+| Round 0 | 9 | 11 | 15 | 23% | 4% | 9% | 3% | 63% | `survey`, `draft` and `plan` | Those single tasks |
+| `route` | 25 | 27 | 32 | 43% | 5% | 19% | 10% | 24% | The coordinator's calls, we think | Slower machines (1.3 times) |
+| `index`, `profile` | 55 | 63 | 81 | 54% | 5% | 20% | 11% | 10% | Their points | More work (1.5 times the CPU time) |
+| `search` | 143 | 180 | 222 | 79% | 3% | 10% | 5% | 3% | | More work (1.6 times), though on faster machines |
+| `sketch` | 159 | 193 | 243 | 85% | 3% | 6% | 3% | 3% | | Their own `search`: they began 53 s later |
+| `match` | 298 | 305 | 314 | 74% | 3% | 8% | 4% | 11% | The last scouted parts | Nothing: scouts even it out |
+| `refine` | 318 | 321 | 410 | 10% | 3% | 10% | 3% | 77% | The lost machine, until it was missed | The fault |
+| `measure` | 423 | 429 | 446 | 10% | 3% | 7% | 1% | 81% | The lost region's `refine`, for 89 s | More work (1.9 times) |
+| `shrink` | 451 | 454 | 457 | 15% | 3% | 10% | 2% | 71% | The last of the pass before | More work (1.8 times) |
+| `complete` | 458 | 459 | 461 | 14% | 4% | 12% | 3% | 68% | The same | More work (2.9 times) |
+| `answer` | 467 | 470 | 475 | 35% | 4% | 14% | 5% | 43% | The same | More work (1.9 times) |
+| `merge` | 479 | 480 | 484 | 21% | 4% | 12% | 4% | 61% | The same | More work (1.8 times) |
+| `finish` | 500 | 507 | 518 | 24% | 9% | 21% | 10% | 36% | Second copies | More work (1.3 times) |
+| Scores | 539 | 539 | 539 | 17% | 4% | 9% | 3% | 69% | Five barriers | Waiting for others |
+| **All** | | | **540** | **46%** | **3%** | **10%** | **4%** | **37%** | | |
+
+The changes act on different phases, so one run tells them apart roughly. `index`, whose code is the same, took 3,801 CPU seconds for 3,768, so the two sets of machines were alike.
+
+| Change | Before | After |
+|---|---|---|
+| The shorter start: `route` ends at | 47 s | 32 s |
+| The senders' order, with dealing by speed: a machine's idle time before the last sketch | 40 s | 4 s |
+| The sweep at home: `search`, CPU seconds a machine | 76 | 69 |
+| Whole senders in one part: `match`, likewise | 116 | 105 |
+| The cheaper closing stages: from the start of `measure` to the commit | 154 s | 130 s |
+| Nothing: from the start of `refine` to that of `measure` | 93 s | 96 s |
+
+**What stands in the way of 375 s.** Up to the end of `match` the machines are busy, so those 314 s fall only with less work. The loss costs about 90 s, in which one core indexes, sifts and sketches while the others idle. The closing passes take 130 s for 27 s of work.
+
+The report says that a node "lost" a shard at 27 s. That was a spare third copy, which repair had made while Ray's head was silent during the ingests, and had since removed. Both real copies were there.
+
+### etcd collapsed again
+
+**The answer to the first question is no.** At rest the two members that we looked at now had half and two thirds of their core idle, where the first had had a tenth. On the larger hosts a member got 12 transactions and 7 probes a second, for 78 and 60 before.
+But within half a minute of the 400 ingests both cores were full, and they stayed so for the four minutes until we stopped them. etcd itself then had only 0.38 of the core: the hypervisor took 0.2, and the tunnels most of the rest.
+
+| What an ingest of all 400 asks of one member, at its peak on four cores | Each second |
+|---|---|
+| Transactions | 188, where it was 699 |
+| Events, since every node follows every manifest | 2,700 |
+| Bytes sent, which we take to be mostly each ingest's three reads of all nodes | 4 MB |
+| CPU seconds | 0.9 |
+
+So the ingests need about 30 CPU seconds of each member, which at 0.38 of a core is 80 s, against requests that time out in 5 to 8. What we *infer* keeps it down is the checks: 50 to 80 a second were logged as slow on one member, and under 5 of anything else.
+A request that waits starts a check of its member every 2 to 5 s, without the leisure that a large cluster gives an idle client, and a slow check asks the other two members as well. Four earlier sets of 400 passed these ingests in about 100 s, so the margin was always thin.
+
+**Not mended.** In the order that we would try: no rival checks while the member still answers its probes; an ingest that reads only its own copyset; nodes that hear only of their own manifests.
+
+## On one machine
+
+`kestrel knn` with AVX2 on an otherwise idle EPYC of 32 cores, three times for each commit in turn. The three jobs ran side by side, on 16, 8 and 8 cores. Each had one digest, and replications within 0.001.
+`f048acf2` has the sweep at home and the cheaper closing stages, but not the shorter start. These regions are searched in one part, where the sweep at home gains most.
+
+| Data, regions | | `home`, CPU seconds | `match` | The job | The job, seconds |
+|---|---|---|---|---|---|
+| 17.8M dense, 8 | `99d274fb` | 614, 614, 564 | 522, 533, 463 | 1,345, 1,343, 1,206 | 99, 96, 87 |
+| | `f048acf2` | 446, 415, 426 | 293, 259, 255 | 904, 829, 825 | 69, 60, 60 |
+| An encoder's 10M, 8 | `99d274fb` | 181, 178, 162 | 106, 109, 102 | 379, 372, 345 | 56, 53, 47 |
+| | `f048acf2` | 138, 137, 133 | 63, 54, 59 | 280, 262, 259 | 46, 38, 36 |
+| `ledger` 10M, 30 | `99d274fb` | 162, 163, 153 | 167, 171, 160 | 455, 455, 431 | 72, 73, 67 |
+| | `f048acf2` | 157, 151, 147 | 135, 131, 125 | 397, 379, 364 | 66, 57, 53 |
+
+The medians give 0.62, 0.70 and 0.83 of the CPU time. The first commit's runs became a tenth faster as the host grew quieter, and the last pairs alone give 0.68, 0.75 and 0.84.

@@ -26,6 +26,8 @@ def stopped(rig, *names: str):
     for process in processes:
         process.signal(signal.SIGSTOP)
     try:
+        # A signal takes effect once one thread gets a core. Until then the others go on answering.
+        rig.until(lambda: all(process.paused or not process.alive for process in processes))
         yield
     finally:
         for process in processes:

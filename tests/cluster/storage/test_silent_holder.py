@@ -9,7 +9,7 @@ from kestrel import _native
 from kestrel.cluster import membership
 from kestrel.cluster.catalog import catalog
 from kestrel.cluster.config import Config
-from kestrel.cluster.jobs.stand_ins import WithoutRepeats
+from kestrel.cluster.jobs.job_input import JobInput
 from kestrel.cluster.storage.reading import likeliest_first
 from kestrel.cluster.verify.stored import Access
 
@@ -54,7 +54,8 @@ def test_leaving_out_repeats_waits_at_most_once_for_each_of_its_two_scans(rig, m
     node, alone = SimpleNamespace(memory=1 << 30, dir=rig.folder), SimpleNamespace(members=dict)
     context = SimpleNamespace(config=rig.config, etcd=rig.etcd, node=node, membership=alone)
     snapshot, waits = catalog.snapshot(rig.etcd, "cards"), allow_waits(monkeypatch, 2)
-    left = WithoutRepeats(context, snapshot, "job-night", lambda: False).snapshot
+    job = SimpleNamespace(folder="job-night", options={"on_repeat": "first"}, without=None)
+    left = JobInput(context, snapshot, job, lambda: False).snapshot
     assert left.points == BATCHES * (ROWS - 1) + 1
     assert set(waits) == {"scan"}
 

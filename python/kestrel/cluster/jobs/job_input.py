@@ -32,14 +32,17 @@ class JobInput:
 
     def __init__(self, context: Context, snapshot: Snapshot, job: Job, is_over: Callable[[], bool]) -> None:
         self._etcd, self._folder, self._whole = context.etcd, job.folder, snapshot
-        self._reader = BatchReader(context, snapshot, is_over)
+        # The tasks compare neither the ids of queries with those of points, nor any that are left out.
+        may_repeat = job.options.get("on_repeat") or job.spec is None
+        repeats = Repeats(context, snapshot, is_over) if may_repeat else None
+        # One reader, so that a silent holder is waited for once.
+        self._reader = repeats.reader if repeats else BatchReader(context, snapshot, is_over)
         self._client, self._fields = self._reader.client, dict[str, Any]()
         #: By batch and by file. A file that is in the second has its repeats marked there too.
         self._repeated: left_out.Omissions = {}
         self._listed: dict[str, dict[str, Omission]] = defaultdict(dict)
-        # The tasks compare neither the ids of queries with those of points, nor any that are left out.
-        if job.options.get("on_repeat") or job.spec is None:
-            self._find_repeats(Repeats(context, snapshot, is_over), job)
+        if repeats:
+            self._find_repeats(repeats, job)
         if job.without:
             self._find_listed(Listed(self._reader, snapshot, job.without))
 
