@@ -294,7 +294,7 @@ def new_identity(authority_key: str, names: Sequence[str]) -> tuple[str, str]:
     """A certificate for these names or addresses, and its key, in PEM."""
 
 def failpoint(name: str) -> None:
-    """Do nothing, unless a test has armed ``name``. See docs/failpoints.md."""
+    """Do nothing, unless a test has armed ``name``. See tests/failpoints.md."""
 
 def attach_columns(rows: bytes, more: bytes) -> bytes: ...
 def attach_columns_in_place(path: PathLike[str], more: PathLike[str]) -> None: ...

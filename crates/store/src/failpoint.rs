@@ -1,4 +1,4 @@
-//! Named places where a test can hold, fail or kill a real process. See `docs/failpoints.md`.
+//! Named places where a test can hold, fail or kill a real process. See `tests/failpoints.md`.
 
 use std::path::{Path, PathBuf};
 use std::sync::LazyLock;
