@@ -3,7 +3,7 @@
 One entry for each bug that was found at or after `6ea3dbd`: how it showed, its cause, its fix, its test and its cost. [The page of known issues](../../docs/known-issues.md) lists those that are still open,
 and [cost-of-the-fixes](../measurements/cost-of-the-fixes.md) times the early fixes together.
 Earlier bugs share two entries: [those that the first fault tests found](first-fault-tests.md), and [exact lists that still misled](silent-wrong-answers.md).
-[The fixes of release `08b52fe`](fixed-in-08b52fe.md) are also listed in a line each.
+[The fixes of release `08b52fe`](fixed-in-08b52fe.md) are also listed in a line each, as are [those of later releases](fixes-by-release.md).
 
 ## Wrong answers
 

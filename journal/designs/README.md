@@ -150,3 +150,4 @@ Each entry records one decision: the problem, the options with their numbers, th
 |---|---|---|---|
 | [deployment](deployment.md) | How are 400 machines set up? | By an Ansible playbook, since hosts have fixed addresses and their own disks. | Yes. |
 | [shorter-ci](shorter-ci.md) | How does CI fit in twenty minutes? | By running its parts side by side, with cores set aside for the fault seeds. | Yes. |
+| [manual](manual.md) | How can the manual be under half as long, and lose no fact? | Give each kind of fact one home: a task's page, a page for look-up, `--help`, or the journal. | Yes. |

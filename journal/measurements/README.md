@@ -27,6 +27,7 @@ These are in order of time. The first five ran `cards`, with the earlier exchang
 
 | Entry | Question | Answer | Does it stand? |
 |---|---|---|---|
+| [earlier-figures](earlier-figures.md) | What did the manual's benchmarks say before they gave each figure once? | All 25 cases beside other libraries, and ten runs on many machines. | For the commits that it names. |
 | [baseline](baseline.md) | How long did the main job take at first? | About 30 s at `77ef612`, and about 21 s later. | For the commits that it names. |
 | [against-7134446](against-7134446.md) | Is `837c534` faster than `7134446`? | 1.6 times as fast on `ledger`, and slower on `cards`. | For the commits that it names. |
 | [against-9dd3fd9](against-9dd3fd9.md) | Does `5478033` take a fifth less CPU time than `9dd3fd9`? | No: a tenth less on `ledger`. `cards` still takes 5 to 16% more than at `7134446`. | For the commits that it names. |
@@ -46,6 +47,7 @@ These are in order of time. The first five ran `cards`, with the earlier exchang
 | [promise-check-with-notice](promise-check-with-notice.md) | Do the promises hold with notice, priorities and resumed jobs? | No wrong row. Two hosts could leave with both copies of a file that was confirmed after their notice, which is mended. | For the commits that it names. |
 | [last-check](last-check.md) | Do the promises hold in the final code, in an upgrade, and with a large cluster's timings? | No wrong row and no lost file. A CSV file that changed could be stored in part, and two releases could share a job. Both are mended. | For the commits that it names. |
 | [earlier-promise-checks](earlier-promise-checks.md) | What did earlier runs of that check find? | Their seeds, faults and counts. | For the commits that it names. |
+| [promises-one-by-one](promises-one-by-one.md) | What exactly is promised, what checks it, and did it hold? | 129 promises, each with its latest verdict. | Yes. |
 | [verdicts-by-promise](verdicts-by-promise.md) | What evidence stands behind each verdict, and does the check catch planted bugs? | The counts for each of 73 promises. All fourteen planted bugs were caught. | For the commits that it names. |
 | [second-reading-of-cones](second-reading-of-cones.md) | Why had two jobs of one seed other digests? | Their processors made other inputs. No lost neighbour was found, and two weakened tests were mended. | For the commits that it names. |
 | [reading-as-a-new-user](reading-as-a-new-user.md) | Can a model that has only the manual run three nights? | Yes. It was stopped once, by hosts on loopback addresses that needed `--name`. | For the manual of that day. |

@@ -1,6 +1,6 @@
 # Earlier results of the promise check
 
-[docs/promises.md](../../docs/promises.md) has the latest verdicts, and the numbers of the promises.
+[promises-one-by-one](promises-one-by-one.md) has the latest verdicts, and the numbers of the promises.
 
 ## Before the faults that showed bugs
 

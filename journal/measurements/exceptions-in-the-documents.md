@@ -1,7 +1,7 @@
 # The exceptions in the documents
 
 An independent reader of `91b70f1` listed 24 places where the documents promised less than before, and 15 where they disagreed. This is what became of each.
-The numbers are those of [the promises](../../docs/promises.md). *Unavoidable* rests on the argument that is given, and the manual states each such case once.
+The numbers are those of [the promises](promises-one-by-one.md). *Unavoidable* rests on the argument that is given, and the manual states each such case once.
 
 | | Promise or subject | The place | What became of it |
 |---|---|---|---|

@@ -1,6 +1,6 @@
 # The last check
 
-**Question.** Do [the promises](../../docs/promises.md) hold in the final code, in an upgrade from `08b52fe`, and with the timings of a large cluster?
+**Question.** Do [the promises](promises-one-by-one.md) hold in the final code, in an upgrade from `08b52fe`, and with the timings of a large cluster?
 An independent check read the newest code, and ran [the second checker](promise-check-after-one-format.md) on six hosts, on a heavily loaded machine.
 
 **Answer.** No committed row was wrong, and no stored file was lost. Four promises were broken, and are mended. Replication still passes its limit when much work is lost.

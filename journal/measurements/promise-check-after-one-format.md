@@ -1,7 +1,7 @@
 # The promise check, after one format
 
 **Question.** Since `08b52fe` the scrub reads the disk, a member of etcd is replaced only on evidence, a retry over a dropped batch is refused,
-and the catalog is migrated. Do [the promises](../../docs/promises.md) still hold? An independent check ran a second checker, which is not part of the project.
+and the catalog is migrated. Do [the promises](promises-one-by-one.md) still hold? An independent check ran a second checker, which is not part of the project.
 It has six hosts with the default timings, each with its own disk and network, and jobs of up to 600,000 points. The machine was shared, and heavily loaded.
 
 **What was added to the list.** Promises 6, 22, 30, 36, 58 and 69 were amended on purpose. The checker now also demands that:

@@ -1,7 +1,7 @@
 # The promise check, with notice and resumed jobs
 
 **Question.** Since `cd68bf7` jobs resume and have priorities, hosts give notice, nodes answer an analyst's questions, and a region is rebuilt in another order.
-Do [the promises](../../docs/promises.md) hold, and those of [resuming](../../docs/resuming.md), [notice](../../docs/notice.md) and [racks](../../docs/racks.md)?
+Do [the promises](promises-one-by-one.md) hold, and those of [resuming](../../docs/jobs.md#resume-a-stopped-job), [notice](../../docs/hosts.md#preemptible-hosts) and [racks](../../docs/hosts.md#racks-and-copies)?
 An independent check ran [the second checker](promise-check-after-one-format.md) on six hosts, on a heavily loaded machine.
 
 ## One loss, found by reading, and mended

@@ -1,7 +1,7 @@
 # The promise check, with racks and scouts
 
 **Question.** Since `1da1126` there are racks, third copies, added hosts, scouts, remakes, results that are mirrored as they are written, and the night's new commands.
-Do [the promises](../../docs/promises.md), and those of [racks](../../docs/racks.md), still hold? An independent check ran [the second checker](promise-check-after-one-format.md),
+Do [the promises](promises-one-by-one.md), and those of [racks](../../docs/hosts.md#racks-and-copies), still hold? An independent check ran [the second checker](promise-check-after-one-format.md),
 with six hosts, the default timings and jobs of up to 400,000 points. The machine was shared, and heavily loaded.
 
 ## Runs

@@ -1,6 +1,6 @@
 # Designing the promise check
 
-[docs/promises.md](../../docs/promises.md) says what the check does. This is why, and what went wrong on the way.
+[promises-one-by-one](promises-one-by-one.md) says what the check does. This is why, and what went wrong on the way.
 
 **Real disks, not a product switch.** Killing a process loses no unsynced write, so it says nothing of "fsynced". Each
 host therefore has ext4 on a loop device, and power loss is the ioctl that filesystem tests use to shut one down without

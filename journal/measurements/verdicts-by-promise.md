@@ -1,6 +1,6 @@
 # The evidence for each promise
 
-These are the counts behind the verdicts in [docs/promises.md](../../docs/promises.md), which numbers the promises in the same way. They are summed over [several checks](earlier-promise-checks.md).
+These are the counts behind the verdicts in [promises-one-by-one](promises-one-by-one.md), which numbers the promises in the same way. They are summed over [several checks](earlier-promise-checks.md).
 The list has all that the documents and `--help` promised at 6ea3dbd. *Held* means that no violation was seen in what is counted, and no more.
 
 | | Promise | Verdict |
@@ -14,7 +14,7 @@ The list has all that the documents and `--help` promised at 6ea3dbd. *Held* mea
 | 7 | Ids keep their type | held: 509 jobs, four types. Negative ids are refused, which no document had said |
 | 8 | A repeated id fails the job | held: an id in a file, an id in two batches, a key in two batches |
 | 9 | Other layouts | held: 30 inputs as Arrow, sparse and by the transformer; 400 with `include_self` |
-| 10 | Delta Lake and Iceberg | was **broken**, and is mended. Then, of 1,400 reads of 175 snapshots, 1,118 equalled Spark's and 282 were refused; none of 745 damaged tables was misread. Empty logs, two logs and kept structs were mended later. So were cut manifests and checkpoints. Some cuts cannot be seen: see [what Kestrel assumes of a table](../../docs/ray.md#what-kestrel-assumes-of-a-table) |
+| 10 | Delta Lake and Iceberg | was **broken**, and is mended. Then, of 1,400 reads of 175 snapshots, 1,118 equalled Spark's and 282 were refused; none of 745 damaged tables was misread. Empty logs, two logs and kept structs were mended later. So were cut manifests and checkpoints. Some cuts cannot be seen: see [what Kestrel assumes of a table](../../docs/ray.md#buckets-and-tables) |
 | 11 | Scores follow their definition | held for `lof`, against scikit-learn in 30 jobs; the others only by `verify` |
 | 12 | Scores are the same to the bit | held: every large job with scores |
 | 13 | Groups are counted whole | held: the same in every large job as in one region. Not counted independently |
@@ -112,8 +112,8 @@ The likely reason is that an ingest now makes one more check before it acknowled
 | Promise | Latest verdict |
 |---|---|
 | The five above | held, through 28 random faults, one of them a destroyed rack |
-| A [resumed or preempted job](../../docs/resuming.md) keeps its batches and options, and gives the same rows | held, also where batches were replaced and hosts wiped meanwhile |
-| A host with [notice](../../docs/notice.md) hands over its last copies | was **broken** for a commit or an acknowledgement that came after the notice of both holders, which is mended |
+| A [resumed or preempted job](../../docs/jobs.md#resume-a-stopped-job) keeps its batches and options, and gives the same rows | held, also where batches were replaced and hosts wiped meanwhile |
+| A host with [notice](../../docs/hosts.md#preemptible-hosts) hands over its last copies | was **broken** for a commit or an acknowledgement that came after the notice of both holders, which is mended |
 | `knn --ray` resumes only the same job | held for 15 killed drivers. Two that could have resumed started afresh |
 | A repeated id fails the job, and is named | held in 6 jobs |
 | `outliers`, `groups`, `explain` and `score` answer as from a folder | held 126 times, many beside a wiped or paused host |

@@ -1,6 +1,6 @@
 """Runs whose cluster changes its shape under load: a host is added, others go for good, and racks get their names.
 
-The operator follows docs/install.md, docs/notice.md and docs/racks.md. The clients keep their first cluster.toml
+The operator follows docs/install.md and docs/hosts.md. The clients keep their first cluster.toml
 to the end, and so does every host that is not given another.
 """
 

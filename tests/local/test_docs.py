@@ -7,6 +7,7 @@ from pathlib import Path
 
 import pytest
 from kestrel import cli
+from kestrel.cli.notes import NOTES
 
 from tests.examples import examples
 
@@ -34,6 +35,15 @@ def test_the_help_shows_examples_that_parse(command, capsys):
     assert len(lines) == len(cli.EXAMPLES[command])
     for line in lines:
         cli._parser().parse_args(line.split()[1:])
+
+
+@pytest.mark.parametrize("command", NOTES)
+def test_the_help_shows_each_note_as_a_paragraph(command, capsys, monkeypatch):
+    monkeypatch.setenv("COLUMNS", "10000")
+    with pytest.raises(SystemExit):
+        cli.main([command, "--help"])
+    lines = capsys.readouterr().out.splitlines()
+    assert all(" ".join(note.split()) in lines for note in NOTES[command].split("\n\n"))
 
 
 @pytest.fixture

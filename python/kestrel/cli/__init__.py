@@ -13,8 +13,10 @@ import io
 import os
 import signal
 import sys
+import textwrap
 
 from kestrel import errors
+from kestrel.cli.notes import NOTES
 from kestrel.core.command_line import Parser
 
 COMMANDS = [
@@ -68,10 +70,13 @@ class _Parser(Parser):
 
 
 class _KeepsIndentedLines(argparse.HelpFormatter):
-    """Wraps a description, and leaves a list of examples as it is."""
+    """Wraps each paragraph of a description, and leaves a list of examples as it is."""
 
     def _fill_text(self, text, width, indent):
-        return text if "\n  " in text else super()._fill_text(text, width, indent)
+        fill = super()._fill_text
+        if "\n  " in text:
+            return text
+        return "\n\n".join(fill(paragraph, width, indent) for paragraph in text.split("\n\n"))
 
 
 class _Version(argparse.Action):
@@ -104,7 +109,10 @@ def _parser() -> argparse.ArgumentParser:
         commands.choices[name].epilog = "examples:" + "".join(
             f"\n  kestrel {name} {each}" for each in examples
         )
-        commands.choices[name].formatter_class = _KeepsIndentedLines
+    for name, command in commands.choices.items():
+        command.formatter_class = _KeepsIndentedLines
+        if name in NOTES:
+            command.description = f"{command.description or ''}\n{textwrap.dedent(NOTES[name])}".strip()
     return parser
 
 
