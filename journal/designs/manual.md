@@ -26,6 +26,12 @@ The page of promises alone had 5,000 words, nine pages named commits, and the ch
 
 The pages on racks and notice became `hosts.md`, those on resuming and feeds `jobs.md`, and orphans joined `recovery.md`.
 
+## Following it
+
+A model that had written the pages then followed them on one machine: three hosts, three nights, a restore over a working etcd, and another after all of etcd's data was deleted, with one host off. Every step worked.
+The pages had not said that a named `frozen` file must exist, that the first night lists every day of the window, what a backup or a host is called, or that a restore needs every control host to run or be named as off. They now do.
+That reader was not new to the pages, so this is weaker than a stranger's trial.
+
 ## What the manual no longer spells out
 
 These rules held at release 0.5.
@@ -72,11 +78,12 @@ A Delta checkpoint that lacks a part is ignored, and the commits are read instea
 - A job that has only some of its `--workers` gives them up now and then, if it and other jobs ask for more than Ray has. With no worker node at all, it waits until none has come for 20 s after the first. If workers double before 15% of the input is routed, it is planned again.
 - A worker whose connection breaks has 20 s to answer. A head that is silent for 30 s fails the job. An upload is tried again after 5 s without one finishing, and three times the median. A busy worker borrows the CPUs of idle ones on its node.
 - Kept columns are joined on the driver, which more workers do not speed up. A node's next worker removes the scratch that a dead one left.
-- A rerun reads the input through before it succeeds without a search, and searches again over an earlier release's result. Another job may replace a damaged result only if none of its files is left, or its report cannot say whose it is. `io/lake/manifest.py` has the protocol.
+- A rerun reads the input through before it succeeds without a search, and searches again over an earlier release's result. Another job may replace a damaged result only if none of its files is left, or its report cannot say whose it is. `io/lake/manifest.py` has the protocol, and `integrity.py` the report's checksums.
 
 ### Hosts and the catalog
 
 - Nodes ping their partners once a second, and a host with a lease must miss three pings. A paused host's spare copies go half a minute after it answers. Labels and orphans need etcd to be copied. Orphans get a second copy once every node has been up or is written off, or after five minutes.
+- `status --json` has `scrub_age_seconds` for each node, and `files_only_here`, `would_lose` and `would_stop_etcd` for each rack. `jobs --json` has `is_suspended`. The host of Ray's head coordinates only if no other has offered to within three seconds.
 - Racks count from the first host that starts with the edited file, and a client's file changes nothing. Three copies count from the first restart, and two from the last. `add-host` splits a copyset that reaches eight hosts, and a new host takes files if its share is over 32 MiB.
 - A host with notice offers a file to more hosts after a tenth of its notice, and waits through a restore on the same clock. It does not hand over its seat in etcd. A node that is writing to a frozen disk outlasts its `kestrel host`.
 - A lease is at least 0.3 s for each host, up to 60 s, and health checks are up to six times as rare in a large cluster. The scrub counts a file as at least 128 KiB, a round takes at least eight times `maintenance_seconds`, and a restarted node goes on where it was.
