@@ -24,6 +24,9 @@ pub struct Attempt {
     pub lateness: f64,
     /// Started because another attempt at the task was late.
     pub is_speculative: bool,
+    /// A builder's run of its owner's task, or one that only fetches ahead: see [`crate::rebuilds`]. The task's other attempts are no rivals, and the
+    /// job can do without it.
+    pub is_echo: bool,
     /// When it was told to stop. It keeps its slot until it does, and its receipt still counts.
     pub cancelled: Option<f64>,
     /// The most that the spare copies of its outputs can come to.
@@ -43,6 +46,7 @@ impl Attempt {
             borrowed_seconds: 0.0,
             lateness: 0.0,
             is_speculative: false,
+            is_echo: false,
             cancelled: None,
             spare_bytes: 0,
             chain_length: 1,

@@ -56,6 +56,8 @@ impl Operation {
 pub struct Operations {
     running: BTreeMap<OperationId, (Operation, f64)>,
     last_id: OperationId,
+    /// When each node last took a whole copy of state, or sent one.
+    copied_at: BTreeMap<NodeId, f64>,
 }
 
 impl Operations {
@@ -69,6 +71,19 @@ impl Operations {
     /// Takes note of an answer. `None` if none was expected any more.
     pub fn end(&mut self, id: OperationId) -> Option<(Operation, f64)> {
         self.running.remove(&id)
+    }
+
+    /// Takes note that a copy of state has arrived.
+    pub fn note_copied(&mut self, (target, source): (NodeId, NodeId), now: f64) {
+        self.copied_at.extend([(target, now), (source, now)]);
+    }
+
+    /// Since when a copy that began at `start` has had its two ends' attention. Until then it may have waited its turn.
+    pub fn served_from(&self, copy: FileCopy, start: f64) -> f64 {
+        [copy.target, copy.source]
+            .iter()
+            .filter_map(|end| self.copied_at.get(end))
+            .fold(start, |a, b| a.max(*b))
     }
 
     /// Expects no answer from any operation that involves the node.

@@ -186,6 +186,8 @@ pub struct Metrics {
     moved_bytes: u64,
     /// What failed attempts have fetched and kept, and on which node. It counts when it is used, or no longer can be.
     kept: BTreeMap<(TaskId, AttemptId), (String, Vec<Read>)>,
+    /// What has been counted as kept in vain. A builder that ends after its task's first success uses it after all.
+    written_off: BTreeMap<(TaskId, AttemptId), (String, Vec<Read>)>,
     /// By stage, the attempts of earlier coordinators whose receipts were not found.
     unheard: BTreeMap<Stage, u64>,
     /// The replication of earlier runs of the job.
@@ -219,6 +221,7 @@ impl Metrics {
             copies: 0,
             moved_bytes: 0,
             kept: BTreeMap::new(),
+            written_off: BTreeMap::new(),
             unheard: BTreeMap::new(),
             earlier_runs: BTreeMap::new(),
             first_kinds: BTreeMap::new(),
@@ -246,6 +249,12 @@ impl Metrics {
         let written: Vec<_> = receipt.written.iter().map(|file| (file.kind, file.bytes)).collect();
         add_traffic(&mut self.kinds, &written, &receipt.read);
         self.kept.retain(|(_, attempt), _| !receipt.reused.contains(attempt));
+        let used = receipt.reused.iter().filter_map(|attempt| self.written_off.remove(&(task, *attempt)));
+        for read in used.flat_map(|(_, read)| read) {
+            let traffic = self.kinds.entry(read.kind).or_default();
+            traffic.read_bytes -= read.bytes;
+            traffic.network_bytes -= read.remote_bytes;
+        }
         if !receipt.kept.is_empty() {
             self.kept.insert((task, receipt.attempt), (node.clone(), receipt.kept.clone()));
         }
@@ -330,9 +339,15 @@ impl Metrics {
 
     /// Counts what was kept for these tasks as read for nothing.
     pub(crate) fn write_off_kept(&mut self, is_meant: impl Fn(TaskId) -> bool) {
-        for (_, (_, read)) in self.kept.extract_if(.., |(task, _), _| is_meant(*task)) {
+        for (key, (node, read)) in self.kept.extract_if(.., |(task, _), _| is_meant(*task)) {
             add_traffic(&mut self.kinds, &[], &read);
+            self.written_off.insert(key, (node, read));
         }
+    }
+
+    /// Whether what the node kept for the task has been counted already.
+    pub(crate) fn has_written_off(&self, task: TaskId, name: &str) -> bool {
+        self.written_off.range((task, 0)..=(task, AttemptId::MAX)).any(|(_, (node, _))| node == name)
     }
 
     /// The node that last kept inputs for the task, and their bytes.

@@ -361,6 +361,11 @@ impl Nodes {
         !self.is_readable(id) || self[id].went_down_at.is_some_and(|time| time >= start - EVIDENCE_SECONDS)
     }
 
+    /// Whether any node has gone down within so many seconds.
+    pub fn has_any_just_gone(&self, seconds: f64) -> bool {
+        self.all.iter().any(|node| node.went_down_at.is_some_and(|time| self.now - time < seconds))
+    }
+
     /// Whether it has begun to leave: see [`crate::notice`].
     pub fn is_leaving(&self, id: NodeId) -> bool {
         self[id].departure != Departure::Staying

@@ -113,9 +113,8 @@ pub const RESERVE_REPLICATION: f64 = 0.1;
 pub const LOST_HOSTS_SHARE: f64 = 0.02;
 /// Lost hosts may have had up to twice their share of the bytes, but no more than this beyond it. As in the planner.
 pub const UNEVEN_LOSS_SHARE_MAX: f64 = 0.05;
-/// Rebuilding a region on a dozen scouts costs this many times its input. Simulated; see `journal/designs/scouts.md`.
-pub const REBUILD_COPIES: f64 = 6.0;
-/// Helpers may use the room for the scouts of those losses, at this many times the usual price. Simulated likewise.
+/// Helpers may use the room for the teams of those losses, at this many times the usual price. Simulated; see
+/// `journal/designs/scouts.md`.
 pub const RESERVE_PREMIUM: f64 = 5.0;
 /// What a job may still spend, once it must end above its limit, on doing without slow or stuck nodes; and on saving
 /// time, if it would end there with no fault too. Simulated: it pays for all the help that one very late region can use.
@@ -180,6 +179,15 @@ pub const SLOWDOWN_MIN: f64 = 3.0;
 /// Chosen.
 pub const RELIEF_SECONDS_MIN: f64 = 1.0;
 pub const RELIEF_SHARE_MIN: f64 = 0.03;
+
+// Rebuilding.
+
+/// A lost region gets no team of fewer builders than this: the same bytes buy more time as scouts. Simulated; see
+/// `journal/designs/teams.md`.
+pub const BUILDERS_MIN: usize = 3;
+/// Such a team costs this many times its region's input: the routed points for each builder, and the lists that they
+/// hand to the owner. Measured on `ledger`; see the same entry.
+pub const SMALL_TEAM_COPIES: f64 = 4.5;
 
 // Late and hung attempts.
 
@@ -300,6 +308,11 @@ pub const SPARE_SLACK: f64 = 0.5;
 /// large ones, and must leave most of the room to the replies. Chosen.
 pub const SPARE_FILE_SHARE_EARLY: f64 = 0.02;
 pub const SPARE_FILE_SHARE_LATE: f64 = 0.25;
+/// A part's packed radii take at most this much for each point of a mean part. Measured: 1.2 bytes a point, in regions of up
+/// to twice the mean. Its lists take 8 bytes for each neighbour.
+pub const SPARE_RADIUS_BYTES: f64 = 3.0;
+/// They get a spare copy if at that size all of them would take at most this share of the room. Chosen.
+pub const SPARE_ROOM_SHARE: f64 = 0.25;
 
 // Notice.
 

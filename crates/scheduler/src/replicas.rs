@@ -2,12 +2,15 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use kestrel_task::{Class, FileId, Kind, TaskId};
+use kestrel_task::{Class, FileId, Kind, Stage, TaskId};
 
 use crate::durability::{FileCopy, Operations};
 use crate::job::Job;
-use crate::policy::{BROADCAST_BYTES_PER_HOLDER_MAX, COPY_OVERDUE_FACTOR, OPERATION_PATIENCE_SECONDS};
+use crate::policy::{
+    BROADCAST_BYTES_PER_HOLDER_MAX, COPIES_PER_NODE_MAX, COPY_OVERDUE_FACTOR, OPERATION_PATIENCE_SECONDS,
+};
 use crate::protocol::NodeId;
+use crate::scouts::has_scouts;
 
 /// Which nodes hold each state file, or soon will.
 pub struct Replicas<'a> {
@@ -15,28 +18,44 @@ pub struct Replicas<'a> {
     arriving: BTreeSet<(FileId, NodeId)>,
     /// How many copies each node is sending.
     sending: BTreeMap<NodeId, u32>,
+    /// And how many it is taking.
+    taking: BTreeMap<NodeId, u32>,
     /// Nodes whose copies are overdue, though their sources are not slow, with the regions of those files.
     laggards: BTreeMap<NodeId, Vec<u32>>,
 }
 
 impl<'a> Replicas<'a> {
-    /// Counts the copies that are under way.
+    /// Counts the copies that are under way, and the indexes that teams are building.
     pub fn new(job: &'a Job, operations: &Operations) -> Self {
-        let (arriving, sending, laggards) = Default::default();
-        let mut replicas = Replicas { job, arriving, sending, laggards };
-        for (copy, start) in operations.copies().filter(|(copy, _)| copy.file.kind.class() == Class::State) {
+        let (arriving, sending, taking, laggards) = Default::default();
+        let mut replicas = Replicas { job, arriving, sending, taking, laggards };
+        let copies = || operations.copies().filter(|(copy, _)| copy.file.kind.class() == Class::State);
+        // A node's copies share its link, and its core.
+        let mut taken_seconds = BTreeMap::<NodeId, f64>::new();
+        for (copy, _) in copies() {
+            *replicas.taking.entry(copy.target).or_default() += 1;
+            *taken_seconds.entry(copy.target).or_default() +=
+                job.times.copy_seconds(job.expected_bytes(copy.file));
+        }
+        for (copy, start) in copies() {
             replicas.arriving.insert((copy.file, copy.target));
             let sending = *replicas.sending.entry(copy.source).and_modify(|count| *count += 1).or_insert(1);
             let seconds = job.times.copy_seconds(job.expected_bytes(copy.file));
+            let seconds = (f64::from(sending) * seconds).max(taken_seconds[&copy.target]);
             if !job.nodes.is_slow(copy.source)
-                && job.now - start
-                    > COPY_OVERDUE_FACTOR * f64::from(sending) * seconds + OPERATION_PATIENCE_SECONDS
+                && job.now - operations.served_from(copy, start)
+                    > COPY_OVERDUE_FACTOR * seconds + OPERATION_PATIENCE_SECONDS
             {
                 let writer = job.graph.producer(copy.file.kind).expect("a task writes every state file");
                 let region = job.graph.region(TaskId { stage: writer.stage, index: copy.file.index });
                 replicas.laggards.entry(copy.target).or_default().extend(region);
             }
         }
+        let indexings = job.attempts.wanted().filter(|attempt| attempt.need.task.stage == Stage::Index);
+        let index = |task: TaskId| FileId { kind: Kind::Index, index: task.index };
+        let rebuilt =
+            indexings.filter(|attempt| (attempt.need.is_redo || attempt.is_echo) && has_scouts(job));
+        replicas.arriving.extend(rebuilt.map(|attempt| (index(attempt.need.task), attempt.node)));
         replicas
     }
 
@@ -56,7 +75,8 @@ impl<'a> Replicas<'a> {
         self.job.is_fit(node) && !self.lags(node, region)
     }
 
-    fn has(&self, node: NodeId, file: FileId) -> bool {
+    /// Whether the node holds the file, or soon will.
+    pub fn has(&self, node: NodeId, file: FileId) -> bool {
         self.job.lineage.holders(file).contains(&node) || self.arriving.contains(&(file, node))
     }
 
@@ -72,6 +92,11 @@ impl<'a> Replicas<'a> {
             && self.sending.get(&source).map_or(0.0, bytes) > BROADCAST_BYTES_PER_HOLDER_MAX as f64
     }
 
+    /// Whether the node is taking so many copies that one more would only delay those.
+    pub fn is_full(&self, node: NodeId) -> bool {
+        self.taking.get(&node).is_some_and(|count| *count >= COPIES_PER_NODE_MAX)
+    }
+
     /// Has `target` fetch what it lacks of the files that can be read, each from the holder that is sending least.
     pub fn fetch(&mut self, files: &[FileId], target: NodeId, is_optional: bool, copies: &mut Vec<FileCopy>) {
         let job = self.job;
@@ -85,6 +110,7 @@ impl<'a> Replicas<'a> {
                 copies.push(FileCopy { file, source, target, is_optional });
                 self.arriving.insert((file, target));
                 *self.sending.entry(source).or_default() += 1;
+                *self.taking.entry(target).or_default() += 1;
             }
         }
     }

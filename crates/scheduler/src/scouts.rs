@@ -18,11 +18,12 @@ pub fn has_scouts(job: &Job) -> bool {
 
 /// The task by which a helper can take this one's work, if there is any.
 pub fn helping_task(job: &Job, need: &Need) -> Option<Need> {
-    let mut scouts = job.graph.scouts(need.task.stage);
-    let Some(scout) = (if need.is_shortened { scouts.last() } else { scouts.next() }) else {
+    let Some(scout) = job.graph.scouts(need.task.stage).next() else {
         return (job.graph.spec(need.task.stage).width == Width::Parts).then_some(*need);
     };
-    let scout = need.optional(TaskId { stage: scout.stage, index: need.task.index });
+    let mut scout = need.optional(TaskId { stage: scout.stage, index: need.task.index });
+    // Its leads have one name, and so one content, whatever an earlier run has found.
+    scout.is_shortened = false;
     (!need.has_leads && is_worth_trying(job, scout.task) && is_worth_trying(job, need.task)).then_some(scout)
 }
 

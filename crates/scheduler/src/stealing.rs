@@ -1,7 +1,8 @@
 //! Work stealing: which idle nodes become helpers of the regions that would end last.
 //!
 //! The borders' rules and the lending of cores even out most work for free. Stealing costs a copy of a region's
-//! state for each helper, and is for what they leave: a lost region, and one that could not shed its work.
+//! state for each helper, and is for what they leave: a region that could not shed its work, and a lost one
+//! for which the limit has no room for a team.
 
 use std::collections::{BTreeSet, HashMap, HashSet};
 
@@ -58,7 +59,7 @@ impl Backlog {
     }
 }
 
-/// Gives helpers to the last searches at home, then to the regions that would end last, and then to those that are rebuilt.
+/// Gives helpers to the last searches at home, and then to the regions that would end last.
 pub fn recruit_helpers(
     job: &Job,
     regions: &mut Regions,
@@ -80,9 +81,6 @@ pub fn recruit_helpers(
     let mut thefts = if are_few_searching(job) { recruiter.plan(Some(Stage::Search)) } else { Vec::new() };
     if thefts.is_empty() {
         thefts = recruiter.plan(None);
-    }
-    if thefts.is_empty() {
-        thefts = recruiter.plan_rebuilds();
     }
     thefts.into_iter().for_each(|(region, thief)| regions.teams[region as usize].add_helper(thief));
 }
@@ -124,6 +122,7 @@ impl Recruiter<'_> {
         while let Some((victim, _)) = loads.last().filter(|_| thefts.len() < THEFTS_PLANNED_MAX) {
             let shares =
                 (0..).zip(&backlogs).filter_map(|(at, backlog)| Some((at, backlog.share_of(victim)?)));
+            let shares = shares.filter(|(at, _)| regions.teams[*at as usize].builders.is_empty());
             let Some((region, _)) = shares.max_by(|a, b| a.1.total_cmp(&b.1)) else { break };
             let (backlog, team) = (&mut backlogs[region as usize], &regions.teams[region as usize]);
             // The size of a copy is a guess until the region has been indexed once.
@@ -172,41 +171,6 @@ impl Recruiter<'_> {
             }
         }
         thefts.truncate(best_count);
-        thefts
-    }
-
-    /// While most nodes stand idle, a lost region gets a scout for each part, if there is room. All wait for it, and a part
-    /// often takes twice its estimate, so a second turn of the same scouts costs more than [`Self::plan`] can tell.
-    fn plan_rebuilds(&self) -> Vec<(u32, NodeId)> {
-        let Recruiter { job, regions, replicas, budget, .. } = *self;
-        let are_cheap = has_scouts(job) && budget.is_rebuild_negligible(job);
-        let lost = Vec::from_iter((0..).zip(&regions.teams).filter(|(_, team)| team.was_lost && are_cheap));
-        let helpers = regions.teams.iter().flat_map(|team| team.helpers.iter().copied());
-        let taken = HashSet::<_>::from_iter(helpers.chain(job.attempts.wanted().map(|attempt| attempt.node)));
-        let mut free = Vec::from_iter(self.idle.iter().copied().filter(|node| !taken.contains(node)));
-        if lost.is_empty() || 2 * free.len() < job.fit_nodes().count() {
-            return Vec::new();
-        }
-        free.sort_by_cached_key(|node| job.stragglers.drag(*node).to_bits());
-        let (mut free, mut thefts) = (free.into_iter(), Vec::new());
-        let mut room = budget.room(true) - regions.later_leads_bytes(job);
-        // One that has no scouts is not worth any, or has yet to be indexed.
-        for (region, team) in lost.into_iter().filter(|(_, team)| !team.helpers.is_empty()) {
-            let mut tasks = helping_tasks(job, region);
-            let files = state_inputs(job, &tasks);
-            tasks.retain(|task| {
-                job.attempts.wanted().all(|each| each.need.task.served() != task.task.served())
-            });
-            let parts =
-                tasks.chunk_by(|a, b| a.task.stage == b.task.stage).map(<[_]>::len).max().unwrap_or(0);
-            for thief in free.by_ref().take(parts.saturating_sub(team.members().count())) {
-                room -= replicas.lacking_bytes(&files, thief);
-                if room < 0.0 {
-                    return thefts;
-                }
-                thefts.push((region, thief));
-            }
-        }
         thefts
     }
 }
@@ -259,7 +223,9 @@ pub fn outlook(job: &Job, regions: &Regions, stage: Option<Stage>) -> (Loads, Ve
                 (None, _) => backlog.parts.push(job.times.seconds(need)),
             }
         }
-        if let Some(part) = parts(region).find(|part| has_scouts(job) && !part.has_leads) {
+        if let Some(part) =
+            parts(region).find(|part| has_scouts(job) && team.builders.is_empty() && !part.has_leads)
+        {
             let share = job.times.seconds(&part.with_leads()) / job.times.seconds(part);
             backlog.sifter = owner.map(|owner| (owner, share.min(1.0)));
         }

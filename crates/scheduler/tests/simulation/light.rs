@@ -18,11 +18,13 @@ pub fn scouting_and_sifting(served: Stage, is_recorded: bool) -> [f64; 2] {
 pub const LIGHTENING_SHARE: f64 = 0.015;
 pub const DECODING_SHARE: f64 = 0.015;
 
-/// The bytes for each point of a kind that scouts read or write, with 24 dimensions and 20 neighbours.
+/// The bytes for each point of a kind that scouts read or write, or that gets a spare copy, with 24 dimensions and 20 neighbours.
 pub fn point_bytes(kind: Kind) -> Option<f64> {
     match kind {
         Kind::LightCopy => Some(18.0),
-        Kind::HomeRadii => Some(1.3),
+        Kind::HomeRadii | Kind::PartRadii => Some(1.3),
+        // A region with scouts has one segment.
+        Kind::SegmentMatches => Some(0.0),
         Kind::OwnRules => Some(0.01),
         Kind::Ranks => Some(1.5),
         Kind::SearchLeads => Some(35.0),

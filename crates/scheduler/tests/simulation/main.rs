@@ -20,6 +20,7 @@ mod recorded;
 mod replay;
 mod scouts;
 mod setbacks;
+mod teams;
 mod waste;
 mod world;
 

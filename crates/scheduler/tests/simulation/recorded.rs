@@ -78,8 +78,18 @@ fn a_lost_region_is_sketched_once_more_and_its_neighbours_do_not_wait_for_its_ma
         report.timeline.iter().filter(|span| span.task.stage == stage && span.start < end).count()
     };
     assert_eq!(begun_before(Stage::Sketch, matched), model.regions as usize + 1);
-    assert!(begun_before(Stage::ScoutRematch, matched) > 0);
-    assert!(begun_before(Stage::Measure, matched) >= model.regions as usize - 2);
+    let spans = |stage| report.timeline.iter().filter(move |span| span.task.stage == stage);
+    let lost_at = report.faults[0].time;
+    let team =
+        BTreeSet::from_iter(spans(Stage::Index).filter(|span| span.start > lost_at).map(|span| &span.node));
+    assert!(team.len() > 8);
+    // Its `refine` follows its `sketch` at once, and outside its team so does every other region's next `measure`.
+    let (sketched, refined) = (last_end(&report, Stage::Sketch), last_end(&report, Stage::Refine));
+    assert!(spans(Stage::Refine).any(|span| (sketched..sketched + 1.0).contains(&span.start)));
+    let others = || spans(Stage::Measure).filter(|span| !team.contains(&span.node));
+    let is_busy =
+        |node| others().any(|span| span.node == node && span.start < refined + 1.0 && span.end > refined);
+    assert!(others().all(|span| span.end <= refined || is_busy(span.node.clone())));
 }
 
 #[test]
@@ -130,7 +140,7 @@ fn nodes_that_were_slow_only_in_round_0_of_a_long_job_each_get_a_region() {
 }
 
 #[test]
-fn a_scout_whose_copy_is_overdue_keeps_its_own_region() {
+fn a_builder_whose_copy_is_overdue_keeps_its_own_region() {
     let scaling = Scaling { machines: Some(40), bytes: 0.3, has_true_forecast: true, ..Scaling::NONE };
     let model = Model::recorded(Record::new(&full_load(), scaling).unwrap());
     let run = |faults: &[Fault]| Scenario::of(Vec::new()).world(&model).run(faults).unwrap();
@@ -138,8 +148,9 @@ fn a_scout_whose_copy_is_overdue_keeps_its_own_region() {
     let mut faults = vec![Fault { trouble: Trouble::Destroy, node: 39, start, end: f64::INFINITY }];
     faults.extend((0..20).map(|node| Fault { trouble: Trouble::SlowDisk, node, start, end: start + 60.0 }));
     let report = run(&faults);
-    assert!(report.kinds[&Kind::RematchLeads].replicated_bytes > 0);
+    assert!(report.kinds[&Kind::Matched].replicated_bytes > 0);
     assert_eq!(report.kinds[&Kind::Index].replicated_bytes, 0);
     let indexings = report.timeline.iter().filter(|span| span.task.stage == Stage::Index);
-    assert_eq!(indexings.count(), model.regions as usize + 1);
+    let again = BTreeSet::from_iter(indexings.filter(|span| span.start > start).map(|span| span.task));
+    assert_eq!(again.len(), 1);
 }

@@ -14,24 +14,40 @@ use crate::model::{Model, PARTED_REPLICATION};
 use crate::parts::{connected, moved_bytes};
 use crate::world::World;
 
+pub const TROUBLES: [Trouble; 8] = [
+    Trouble::Destroy,
+    Trouble::Kill,
+    Trouble::WorkerHangs,
+    Trouble::FullDisk,
+    Trouble::Deaf,
+    Trouble::Mute,
+    Trouble::Slow,
+    Trouble::NewCoordinator,
+];
+
 /// A short job with one region that is worth helping.
-fn uneven(limit: Option<f64>) -> Model {
+pub fn uneven(limit: Option<f64>) -> Model {
     let mut model = connected(12, limit);
     model.hardness = 10.0;
     model.surprises.insert(7, 3.0);
     model
 }
 
-fn run(model: &Model, faults: &[Fault]) -> Report {
+/// The same under a limit that any loss passes, so that scouts rebuild a region, and as many as save time.
+fn without_room_for_a_team() -> Model {
+    uneven(Some(PARTED_REPLICATION + 0.02))
+}
+
+pub fn run(model: &Model, faults: &[Fault]) -> Report {
     World::lifelike(model, 1, 0).run(faults).unwrap_or_else(|failure| panic!("{failure:?} after {faults:?}"))
 }
 
-fn done(report: &Report, stage: Stage) -> impl Iterator<Item = &Span> {
+pub fn done(report: &Report, stage: Stage) -> impl Iterator<Item = &Span> {
     report.timeline.iter().filter(move |span| span.task.stage == stage && span.ending == Ending::Done)
 }
 
 /// The loss of a region's owner as it begins a stage.
-fn loss_at(report: &Report, stage: Stage, region: u32) -> Fault {
+pub fn loss_at(report: &Report, stage: Stage, region: u32) -> Fault {
     let span = done(report, stage).find(|span| span.task.index == region).unwrap();
     Fault { start: span.start, ..forever(Trouble::Destroy, number(&span.node)) }
 }
@@ -60,25 +76,15 @@ fn the_node_that_will_finish_last_takes_no_second_copy_of_a_result() {
 
 #[test]
 fn a_fault_at_any_step_of_helping_costs_only_time() {
-    let model = uneven(None);
+    let model = without_room_for_a_team();
     let first = loss_at(&run(&model, &[]), Stage::Answer, 2);
     let helped = run(&model, &[first]);
-    let troubles = [
-        Trouble::Destroy,
-        Trouble::Kill,
-        Trouble::WorkerHangs,
-        Trouble::FullDisk,
-        Trouble::Deaf,
-        Trouble::Mute,
-        Trouble::Slow,
-        Trouble::NewCoordinator,
-    ];
     let mut faults = Vec::new();
-    for stage in [Stage::Lighten, Stage::ScoutSearch, Stage::ScoutMatch, Stage::ScoutRematch] {
+    for stage in [Stage::Lighten, Stage::ScoutSearch, Stage::ScoutMatch] {
         let span = done(&helped, stage).filter(|span| number(&span.node) != first.node).last().unwrap();
         // While its copy travels, while it runs, and before its output is read.
         for start in [span.start - 0.05, span.start.midpoint(span.end), span.end + 0.01] {
-            faults.extend(troubles.map(|trouble| Fault { start, ..forever(trouble, number(&span.node)) }));
+            faults.extend(TROUBLES.map(|trouble| Fault { start, ..forever(trouble, number(&span.node)) }));
         }
     }
     faults.into_par_iter().for_each(|fault| {
@@ -98,7 +104,9 @@ fn time_comes_first_only_once_the_losses_alone_pass_the_limit() {
 
     let second = loss_at(&one, Stage::Answer, 7);
     let two = run(&model, &[first, second]);
-    let scouts = BTreeSet::from_iter(done(&two, Stage::ScoutRematch).map(|span| &span.node));
+    let scouts = BTreeSet::from_iter(
+        done(&two, Stage::ScoutMatch).filter(|span| span.start > second.start).map(|span| &span.node),
+    );
     assert!(scouts.len() >= 6, "{scouts:?}");
     assert!(two.replication > limit && two.warning.is_some());
 
@@ -129,9 +137,12 @@ fn no_single_fault_lets_scouts_take_a_job_over_its_limit() {
 #[test]
 fn leads_that_outlive_their_owner_are_not_found_again() {
     let model = uneven(None);
-    let report = run(&model, &[loss_at(&run(&model, &[]), Stage::Answer, 7)]);
-    let parts = |stage| BTreeSet::from_iter(done(&report, stage).map(|span| span.task.index));
-    let (first, again) = (parts(Stage::ScoutMatch), parts(Stage::ScoutRematch));
+    let loss = loss_at(&run(&model, &[]), Stage::Answer, 7);
+    let report = run(&model, &[loss]);
+    let (first, again): (Vec<&Span>, _) =
+        done(&report, Stage::ScoutMatch).partition(|span| span.start < loss.start);
+    let [first, again] =
+        [first, again].map(|spans| BTreeSet::from_iter(spans.iter().map(|span| span.task.index)));
     assert!(!first.is_empty() && first.is_disjoint(&again), "{first:?} and {again:?}");
     assert_eq!(done(&report, Stage::Lighten).filter(|span| span.task.index == 7).count(), 1);
 }

@@ -152,7 +152,7 @@ pub struct HomeLists {
 }
 
 /// From `home` or `search` to the segment's `sketch` or `send`, under key 0.
-pub const PART_RADII: Channel<Radii> = Channel::new(Kind::PartRadii);
+pub const PART_RADII: Channel<PackedRadii> = Channel::new(Kind::PartRadii);
 /// All the parts' radii together, from `sketch` or `send` to the region's later tasks, keyed by lane.
 pub const HOME_RADII: Channel<PackedRadii> = Channel::new(Kind::HomeRadii);
 /// The same once they have shrunk, from `shrink` to the region's `answer`, keyed by lane.
@@ -162,7 +162,7 @@ pub const FINAL_RADII: Channel<PackedRadii> = Channel::new(Kind::FinalRadii);
 #[derive(Serialize, Deserialize)]
 pub struct Radii(#[serde(with = "raw")] pub Vec<u32>);
 
-/// The [`Radii`] of a whole segment, in about a byte each, since each of the region's helpers gets them all.
+/// The [`Radii`] of a part or a segment, in about a byte each, since other nodes get copies of them.
 #[derive(Default, Serialize, Deserialize)]
 pub struct PackedRadii {
     /// How many there are.
