@@ -8,12 +8,16 @@ import os
 import resource
 import select
 import signal
-from collections.abc import Sequence
+import time
+from collections.abc import Iterable, Iterator, Sequence
 from pathlib import Path
 from typing import NamedTuple
 
+#: A thread that waits for a stuck disk cannot stop until that answers.
+_STOPPING_SECONDS_MAX = 10
 
-def _stat(pid: int) -> list[str] | None:
+
+def _stat(pid: int | str) -> list[str] | None:
     """The fields of /proc/PID/stat from the state on."""
     try:
         with open(f"/proc/{pid}/stat") as file:
@@ -58,6 +62,15 @@ class Process(NamedTuple):
         return (self._live_stat() or "?")[0] == "T"
 
     @property
+    def _is_still(self) -> bool:
+        """Whether each of its threads has stopped or ended."""
+        try:
+            threads = os.listdir(f"/proc/{self.pid}/task") if self.alive else []
+        except OSError:
+            return True
+        return all((_stat(f"{self.pid}/task/{thread}") or "X")[0] in "TtZX" for thread in threads)
+
+    @property
     def cpu_seconds(self) -> float:
         """The user and system time that it has had, or 0 once it has ended."""
         stat = self._live_stat()
@@ -86,6 +99,28 @@ class Process(NamedTuple):
         """Kills it, with its group if it leads one, and waits up to ten seconds for its end."""
         self.signal()
         self.wait(10)
+
+
+def pause(processes: Sequence[Process], *, alone: bool = False) -> None:
+    """Stops them, and waits until they have stopped. That takes until one thread gets a core, and the others run on meanwhile."""
+    for process in processes:
+        process.signal(signal.SIGSTOP, alone=alone)
+    deadline = time.monotonic() + _STOPPING_SECONDS_MAX
+    for process in processes:
+        while not process._is_still and time.monotonic() < deadline:
+            time.sleep(0.005)
+
+
+@contextlib.contextmanager
+def pausing(processes: Iterable[Process], *, alone: bool = False) -> Iterator[None]:
+    """They are stopped throughout the block."""
+    processes = list(processes)
+    try:
+        pause(processes, alone=alone)
+        yield
+    finally:
+        for process in processes:
+            process.signal(signal.SIGCONT, alone=alone)
 
 
 def wait_for_any(processes: Sequence[Process], timeout: float | None) -> bool:

@@ -10,7 +10,7 @@ import pytest
 from kestrel.cluster import etcd as store
 from kestrel.cluster.errors import Rejected, Unknown
 from kestrel.cluster.etcd import Absent, Created, Get, Mirror, Modified, Put, Session, campaign, checksum
-from kestrel.core.system import Process
+from kestrel.core.system import Process, pausing
 from kestrel.errors import UnavailableError
 
 
@@ -162,11 +162,5 @@ def test_a_write_that_went_to_a_lost_leader_is_given_up_though_other_requests_su
 
 def test_without_a_quorum_a_read_fails_rather_than_guesses(cluster, etcd):
     members = [Process.of(member["pid"]) for member in cluster.status()["etcd"] if not member["leader"]]
-    for member in members:
-        member.signal(signal.SIGSTOP)
-    try:
-        with pytest.raises(UnavailableError):
-            store.connect(cluster.config, patience=0).get("t/key")
-    finally:
-        for member in members:
-            member.signal(signal.SIGCONT)
+    with pausing(members), pytest.raises(UnavailableError):
+        store.connect(cluster.config, patience=0).get("t/key")

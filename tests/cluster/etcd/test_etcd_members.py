@@ -14,6 +14,7 @@ from kestrel.cluster.etcd.disk import ask_hosts
 from kestrel.cluster.etcd.log import last_position
 from kestrel.cluster.etcd.members import REACHED, members
 from kestrel.cluster.processes import ProcessRegistry
+from kestrel.core.system import pausing
 from kestrel.errors import AccessDeniedError
 
 
@@ -33,9 +34,8 @@ def crash(cluster, *hosts):
 
 def copy_of_disk(cluster, host):
     folder, member = cluster.dir / host / "etcd", ProcessRegistry(cluster.config, host).find("etcd")
-    member.signal(signal.SIGSTOP)
-    shutil.copytree(folder, folder.with_name("old"), ignore=shutil.ignore_patterns("*.tmp", ".*"))
-    member.signal(signal.SIGCONT)
+    with pausing([member]):
+        shutil.copytree(folder, folder.with_name("old"), ignore=shutil.ignore_patterns("*.tmp", ".*"))
 
     def restore():
         shutil.rmtree(folder)

@@ -21,7 +21,7 @@ from kestrel.cluster.jobs import client, question
 from kestrel.cluster.storage import ingest
 from kestrel.cluster.storage.drop import drop
 from kestrel.core.options import JobOptions
-from kestrel.core.system import Process
+from kestrel.core.system import Process, pausing
 from kestrel.io import inputs
 
 from tests.cluster.conftest import Rig
@@ -394,17 +394,9 @@ def test_a_batch_is_not_acknowledged_by_a_damaged_member_that_alone_answers(star
     assert is_refused_or_recorded(rig, connect_to(rig.config, ["host1"], patience=120))
 
 
-@contextlib.contextmanager
 def silent_supervisors(rig, *hosts: str):
     """Their members go on, but they pass on no request."""
-    frozen = [Process.of(host["pid"]) for host in rig.cluster.status()["hosts"] if host["name"] in hosts]
-    try:
-        for supervisor in frozen:
-            supervisor.signal(signal.SIGSTOP)
-        yield
-    finally:
-        for supervisor in frozen:
-            supervisor.signal(signal.SIGCONT)
+    return pausing(Process.of(host["pid"]) for host in rig.cluster.status()["hosts"] if host["name"] in hosts)
 
 
 @pytest.mark.parametrize("hosts", [2, 3])

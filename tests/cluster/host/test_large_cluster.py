@@ -1,6 +1,5 @@
 """What changes with the size of the cluster. Its file names 200 hosts, of which the first six run."""
 
-import contextlib
 import itertools
 import os
 import signal
@@ -19,7 +18,7 @@ from kestrel.cluster.host import pulse, ray_launch
 from kestrel.cluster.jobs import staffing
 from kestrel.cluster.node import join_pauses
 from kestrel.cluster.processes import ProcessRegistry
-from kestrel.core.system import Process
+from kestrel.core.system import Process, pausing
 from kestrel.runtime.failure_detector import LiveNode
 
 from tests.cluster.conftest import Rig
@@ -34,16 +33,8 @@ def cluster(start_module_machines):
     return cluster
 
 
-@contextlib.contextmanager
 def frozen(pids: list[int]):
-    processes = list(map(Process.of, pids))
-    try:
-        for process in processes:
-            process.signal(signal.SIGSTOP, alone=True)
-        yield
-    finally:
-        for process in processes:
-            process.signal(signal.SIGCONT, alone=True)
+    return pausing(map(Process.of, pids), alone=True)
 
 
 def coordinator(cluster) -> str:

@@ -11,6 +11,7 @@ from kestrel.cluster.catalog import format, keys, migration
 from kestrel.cluster.catalog.admission import Vacancy
 from kestrel.cluster.catalog.manifest import Copies
 from kestrel.cluster.etcd import Delete, Put
+from kestrel.core.system import Process, pause
 
 
 def ingest(rig, dataset: str, **options):
@@ -204,8 +205,7 @@ def test_an_ingest_does_not_answer_until_a_holder_knows_that_its_batch_is_sealed
     pids = [member.pid for member in membership.members(rig.etcd).values()]
 
     def record_unseen(*arguments):
-        for pid in pids:
-            os.kill(pid, signal.SIGSTOP)
+        pause([Process.of(pid) for pid in pids], alone=True)
         return record(*arguments)
 
     monkeypatch.setattr(Vacancy, "record", record_unseen)

@@ -1,14 +1,12 @@
 """Repair begins when a holder falls silent. Every lease here outlasts its test."""
 
-import contextlib
-import signal
-
 import pytest
 from kestrel.cluster import membership
 from kestrel.cluster.processes import ProcessRegistry
 from kestrel.cluster.redundancy import Redundancy
 from kestrel.cluster.repair.maintenance import stewards
 from kestrel.cluster.repair.watch import Watch
+from kestrel.core.system import pausing
 from kestrel.runtime.member import Member
 
 from tests.cluster.repair.test_orphan_copies import Orphaned
@@ -17,21 +15,12 @@ from tests.known.marks import known_but_not_run
 LEASE_SECONDS = 3600
 
 
-@contextlib.contextmanager
 def stopped(rig, *names: str):
     """Freezes these processes of every host. Unlike dead ones, they refuse no connection."""
     registries = [ProcessRegistry(rig.config, host) for host in rig.config.hosts]
     processes = [process for each in registries for name, process in each.running() if name in names]
     assert len(processes) >= len(names)
-    for process in processes:
-        process.signal(signal.SIGSTOP)
-    try:
-        # A signal takes effect once one thread gets a core. Until then the others go on answering.
-        rig.until(lambda: all(process.paused or not process.alive for process in processes))
-        yield
-    finally:
-        for process in processes:
-            process.signal(signal.SIGCONT)
+    return pausing(processes)
 
 
 def is_safe_without(rig, *silent: str) -> bool:

@@ -1,9 +1,7 @@
 """Nothing decided before a restore is done after it, and no job runs until the catalog is whole again."""
 
 import contextlib
-import os
 import shutil
-import signal
 from types import SimpleNamespace
 
 import pytest
@@ -12,6 +10,7 @@ from kestrel.cluster import etcd, membership
 from kestrel.cluster.catalog import datasets, keys
 from kestrel.cluster.processes import ProcessRegistry
 from kestrel.cluster.repair import drain
+from kestrel.core.system import Process, pausing
 
 from tests.cluster.conftest import Rig
 from tests.cluster.repair.test_collection import labels_of, outlasts_collection
@@ -33,15 +32,8 @@ def run(rig, dataset: str, job: str):
     return rig.kestrel("run", dataset, "--job", job, "--k", 2, "--quiet", check=False)
 
 
-@contextlib.contextmanager
 def paused(pids):
-    for pid in (pids := list(pids)):
-        os.kill(pid, signal.SIGSTOP)
-    try:
-        yield
-    finally:
-        for pid in pids:
-            os.kill(pid, signal.SIGCONT)
+    return pausing(map(Process.of, pids), alone=True)
 
 
 def test_operations_that_began_before_a_restore_end_with_it(start_rig):

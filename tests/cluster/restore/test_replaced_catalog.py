@@ -1,9 +1,7 @@
 """A catalog that a restore replaced, and whose members return with their disks intact."""
 
-import contextlib
 import json
 import shutil
-import signal
 import time
 
 import kestrel
@@ -14,6 +12,7 @@ from kestrel.cluster.etcd.disk import EtcdDisk, ask_hosts
 from kestrel.cluster.etcd.retirement import RetiredHosts
 from kestrel.cluster.membership import NODES
 from kestrel.cluster.processes import ProcessRegistry
+from kestrel.core.system import pausing
 from kestrel.errors import UnavailableError
 
 from tests.cluster.etcd.test_etcd_members import crash, kept_aside, start_hosts, wait_until_waiting
@@ -43,16 +42,10 @@ def batches(cluster):
     return sorted(batch["name"] for batch in json.loads(cluster.kestrel("batches", "d", "--json").stdout))
 
 
-@contextlib.contextmanager
 def paused(cluster, hosts):
-    processes = [process for host in hosts for _, process in ProcessRegistry(cluster.config, host).running()]
-    for process in processes:
-        process.signal(signal.SIGSTOP)
-    try:
-        yield
-    finally:
-        for process in processes:
-            process.signal(signal.SIGCONT)
+    return pausing(
+        process for host in hosts for _, process in ProcessRegistry(cluster.config, host).running()
+    )
 
 
 def until(condition):

@@ -7,7 +7,6 @@ from __future__ import annotations
 
 import contextlib
 import logging
-import signal
 import tempfile
 import time
 from collections.abc import Sequence
@@ -49,6 +48,7 @@ from kestrel.cluster.restore import generation as etcd_generation
 from kestrel.cluster.restore.enrolment import mark_unheard, remind
 from kestrel.cluster.restore.witness import Witness
 from kestrel.core.files import sync
+from kestrel.core.system import pausing
 from kestrel.errors import ConflictError, InputError, NotFoundError, UnavailableError
 
 log = logging.getLogger(__name__)
@@ -156,8 +156,7 @@ def restore(config: Config, host: str, source: Path, without: Sequence[str], ove
     )
     with contextlib.ExitStack() as stack:
         if is_disk and (member := registry.find("etcd")):  # Its database must not change while it is read.
-            member.signal(signal.SIGSTOP)
-            stack.callback(member.signal, signal.SIGCONT)
+            stack.enter_context(pausing([member]))
         catalog = stack.enter_context(
             etcd_generation.new_generation(registry, hosts, latest, *arguments, without=off)
         )
