@@ -77,12 +77,12 @@ impl<'a, 'b> RowWriter<'a, 'b> {
         (&mut self.held.get_or_insert_with(lock).1, row as usize % STRIPE)
     }
 
-    /// All of a row's room for squared distances, whatever its length.
+    /// All of a row's room for positions, whatever its length.
     #[inline(always)]
-    pub fn squared(&mut self, row: u32) -> &[f64] {
+    pub fn positions(&mut self, row: u32) -> &[u32] {
         let k = self.k;
         let (stripe, row) = self.lock(row);
-        &stripe.squared[row * k..][..k]
+        &stripe.positions[row * k..][..k]
     }
 
     /// Lets a neighbour that is new to a full row compete for a place. Returns the row's last squared distance.

@@ -29,13 +29,7 @@ impl<'a> Search<'a> {
         (batches, wanted): (&mut Vec<Batch<'a>>, &'a Wanted<'a>),
         lists: &mut Lists,
     ) -> Option<()> {
-        // The keys lie in the rows that they will become.
-        let found = sweep::shortlist(
-            simd,
-            (self, groups),
-            (swept_entries(groups, batches), wanted),
-            (lists.k, &mut lists.squared),
-        )?;
+        let found = sweep::shortlist(simd, (self, groups), (swept_entries(groups, batches), wanted), lists)?;
         let is_found = |entry: &mut u32| {
             wanted.row_of(self.points, *entry).is_some_and(|row| found.limit(row).is_some())
         };
@@ -87,7 +81,7 @@ impl Worker<'_> {
         (k, stripes): (usize, &[Mutex<Stripe>]),
     ) -> Option<()> {
         let (points, mut writer) = (self.search.points, RowWriter::new(k, stripes));
-        let shortlist = |row, out: &mut _| found.extend(row, writer.squared(row), out);
+        let shortlist = |row, out: &mut _| found.extend(row, writer.positions(row), out);
         let candidates = self.gather(simd, (groups, found), (entries, wanted), k, shortlist)?;
         let (mut ranking, mut start) = (Ranking::new(points, self.search.ids), 0);
         vectorised!(

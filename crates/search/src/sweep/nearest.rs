@@ -8,7 +8,7 @@
 //! A meeting works from a copy of the limits. Limits only fall, so one that is out of date is still safe, and no lock is held during a sweep.
 
 use std::borrow::Cow;
-use std::mem::take;
+use std::num::NonZeroU32;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Mutex, MutexGuard};
 
@@ -17,51 +17,66 @@ use rayon::prelude::*;
 use super::cluster::{NEVER, REACH_MAX, ROUNDING, Reaches, raise};
 use super::groups::{Group, Groups, WHOLE_SHARE_MIN};
 use super::join::Omitted;
-use super::pair::{Block, PAIRS_ROOM, Sweep, may_meet};
+use super::pair::{Block, Sweep, may_meet};
 use super::seed;
-use super::shortlists::{Offer, Shortlisted, Shortlists, square};
+use super::shortlists::{Offer, Shortlisted, Shortlists, entry_of, square};
+use crate::Lists;
 use crate::layout::Matrix;
 use crate::patch::REPEATED;
 use crate::query::{Search, Wanted, with_workers};
-use crate::simd::{Floats, Simd, TUNED_DIM, prefetch_row, specialised, vectorised};
+use crate::simd::{Floats, Shorts, Simd, TUNED_DIM, prefetch_row, specialised, vectorised};
 
 /// The rounds end with a group's nearest so many. All the rest make a last one.
 const ROUND_ENDS: [usize; 3] = [6, 24, 96];
 /// In the last round, a *band* of so many asking groups stays in the cache while the others go by.
-const BAND: usize = 8;
+const BAND: usize = 16;
 /// A block's reaches are renewed once it has had a change for so many members.
 const MEMBERS_PER_CHANGE: usize = 16;
 /// The vectors of a pair are fetched so many pairs before they are measured.
 const PAIRS_AHEAD: usize = 16;
+/// A block's candidates wait until there are so many. A far meeting has only a few, whose cache misses could not overlap.
+const WAITING_MAX: usize = 128;
+const CACHE_LINE: usize = 64;
+/// The fewest rows that a thread takes.
+const ROWS_AT_ONCE: usize = 4096;
 
-/// The shortlists of some `entries` of the swept patches, which are all that are `wanted` of those. `keys` has room for `k` in each row.
-/// `None` if cancelled.
+/// The shortlists of some `entries` of the swept patches, which are all that are `wanted` of those. Each is left in its row's room for
+/// positions, and the room for squared distances is spoilt. `None` if cancelled.
 pub(crate) fn shortlist<S: Simd>(
     simd: S,
     (search, groups): (Search, &Groups),
     (entries, wanted): (Vec<u32>, &Wanted),
-    (k, keys): (usize, &mut [f64]),
+    lists: &mut Lists,
 ) -> Option<Shortlisted> {
     let (points, count) = (search.points, groups.all.iter().map(|group| group.entries.len()).sum::<usize>());
-    let (mut apart, mut omitted) = (Vec::new(), Vec::new());
-    if (entries.len() as f64) < WHOLE_SHARE_MIN * count as f64 {
+    let (mut apart, mut omitted, mut asking) = (Vec::new(), Vec::new(), 0..groups.all.len());
+    if (entries.len() as f64) < WHOLE_SHARE_MIN * count as f64 || lists.lengths.len() < count {
         omitted.extend(entries.iter().map(|entry| entry & !REPEATED));
         apart = groups.make(simd, (points, search.patches), entries, search.cancelled)?;
+        asking = asking.end..asking.end + apart.len();
     }
-    let (all, mut rows) =
-        (Vec::from_iter(groups.all.iter().chain(&apart)), Vec::from_iter(keys.chunks_exact_mut(k)));
+    // The keys lie in the room for squared distances, group after group.
+    let (all, k, mut room) =
+        (Vec::from_iter(groups.all.iter().chain(&apart)), lists.k, &mut lists.squared[..]);
     let lists_of = |(number, group): (usize, &&Group)| {
-        (omitted.is_empty() || number >= groups.all.len()).then(|| {
-            let take = |&entry| {
-                wanted.row_of(points, entry).map_or(&mut [][..], |row| take(&mut rows[row as usize]))
-            };
-            Mutex::new(Shortlists::new(k, group.entries.iter().map(take).collect()))
+        asking.contains(&number).then(|| {
+            let keys = room.split_off_mut(..k * group.entries.len()).expect("there is a row for each member");
+            Mutex::new(Shortlists::new(k, keys))
         })
     };
-    let (lists, omitted) = (all.iter().enumerate().map(lists_of).collect(), Omitted::new(groups, &omitted));
-    drop(rows);
-    Nearest { simd, search, groups, all, omitted, wanted, k, lists }.run()
+    let (asked, omitted) = (all.iter().enumerate().map(lists_of).collect(), Omitted::new(groups, &omitted));
+    let (found, places) = Nearest { simd, search, groups, all, omitted, wanted, k, lists: asked }.run()?;
+    lists.positions.par_chunks_exact_mut(k).zip(places).with_min_len(ROWS_AT_ONCE).for_each(
+        |(row, place)| {
+            let keys = place.map_or(&[][..], |place| &lists.squared[(place.get() as usize - 1) * k..][..k]);
+            row.iter_mut().zip(keys).for_each(|(entry, &key)| *entry = entry_of(key));
+        },
+    );
+    Some(found)
 }
+
+/// For each row that has a shortlist, the place of its member among those of all asking groups, counted from 1.
+type Places = Vec<Option<NonZeroU32>>;
 
 /// One search, which all its threads share.
 struct Nearest<'a, S> {
@@ -83,6 +98,8 @@ struct Asker<'a> {
     block: Block<'a>,
     /// Its shortlists' changes when its reaches were set.
     changes: usize,
+    /// Candidates for its members that have yet to be measured.
+    waiting: Vec<Offer>,
 }
 
 /// One thread's state.
@@ -90,12 +107,13 @@ struct Worker {
     sweep: Box<Sweep>,
     /// Those of the group in hand, as points.
     reaches: Reaches,
-    offers: [Vec<Offer>; 2],
+    /// Offers to that group.
+    offers: Vec<Offer>,
 }
 
 impl<'a, S: Simd> Nearest<'a, S> {
     /// `None` if cancelled.
-    fn run(self) -> Option<Shortlisted> {
+    fn run(self) -> Option<(Shortlisted, Places)> {
         let asking = Vec::from_iter((0..self.lists.len()).filter(|&number| self.lists[number].is_some()));
         let nearby = |number| (!(self.search.cancelled)()).then(|| self.nearby(number));
         let nearby: Vec<Vec<u32>> =
@@ -207,11 +225,8 @@ impl<'a, S: Simd> Nearest<'a, S> {
         work: impl Fn(&mut Worker, &mut [Asker]) -> Option<()> + Sync,
     ) -> Option<()> {
         let (simd, words) = (self.simd, self.groups.space.axes / 2);
-        let new_worker = || Worker {
-            sweep: bytemuck::zeroed_box(),
-            reaches: Reaches::default(),
-            offers: [(); 2].map(|()| vec![Offer::default(); PAIRS_ROOM]),
-        };
+        let new_worker =
+            || Worker { sweep: bytemuck::zeroed_box(), reaches: Reaches::default(), offers: Vec::new() };
         let asker = |&number: &usize| {
             let Group { cluster, rows, .. } = self.all[number];
             let raised = vectorised!(simd, raise(rows, words, cluster.count));
@@ -219,13 +234,19 @@ impl<'a, S: Simd> Nearest<'a, S> {
                 number,
                 block: Block { cluster: Cow::Borrowed(cluster), raised, reaches: Reaches::default() },
                 changes: 0,
+                waiting: Vec::new(),
             };
             self.renew(&mut asker);
             asker
         };
         let run = |worker: &mut Worker, band: &&[usize]| {
             (!(self.search.cancelled)()).then_some(())?;
-            work(worker, &mut Vec::from_iter(band.iter().map(asker)))?;
+            let mut askers = Vec::from_iter(band.iter().map(asker));
+            work(worker, &mut askers)?;
+            for Asker { number, mut waiting, .. } in askers {
+                self.measure(number, &mut waiting);
+                self.offer(number, &mut waiting);
+            }
             self.search.progress.answered.fetch_add(band.len() * self.groups.size, Relaxed);
             Some(())
         };
@@ -241,12 +262,8 @@ impl<'a, S: Simd> Nearest<'a, S> {
         let (simd, number, mut lists) =
             (self.simd, asker.number, self.lock(asker.number).expect("it is asking"));
         let own = (&*asker.block.cluster, &asker.block.raised[..]);
-        let Some(guesses) =
-            vectorised!(simd, seed::guesses(simd, own, self.k, |tile| lists.wants_tile(tile)))
-        else {
-            return;
-        };
-        lists.begin(&guesses);
+        let Some(guesses) = vectorised!(simd, seed::guesses(simd, own, self.k)) else { return };
+        lists.begin(&guesses, |member| self.row_of(number, member).is_some());
         drop(lists);
         self.renew(asker);
         if self.load(worker, number, false).is_some() {
@@ -265,24 +282,22 @@ impl<'a, S: Simd> Nearest<'a, S> {
     /// Takes a group in hand as the points. They look for their own nearest too, if it `may_ask`. `None` if cancelled.
     fn load(&self, worker: &mut Worker, number: usize, may_ask: bool) -> Option<()> {
         let (simd, cluster, reaches) = (self.simd, &self.all[number].cluster, &mut worker.reaches);
+        // Meetings pick rows and entries here and there. Memory gives all of them sooner, if they are asked for in order.
+        let Group { rows, entries, .. } = self.all[number];
+        rows.iter().step_by(CACHE_LINE / size_of::<Shorts>()).for_each(|row| simd.prefetch(row));
+        entries.iter().step_by(CACHE_LINE / size_of::<u32>()).for_each(|entry| simd.prefetch(entry));
+        let omitted =
+            if self.lists[number].is_none() { self.omitted.of(number, self.all[number]) } else { &[] };
         vectorised!(simd, {
             reaches.tiles.clear();
-            match self.lock(number).filter(|_| may_ask) {
-                Some(lists) => {
-                    for &limits in lists.limits() {
-                        reaches.tiles.push([simd.splat(0.0), reaches_for(simd, limits, 0.0)]);
-                    }
+            if let Some(lists) = self.lock(number).filter(|_| may_ask) {
+                for &limits in lists.limits() {
+                    reaches.tiles.push([simd.splat(0.0), reaches_for(simd, limits, 0.0)]);
                 }
-                None => {
-                    let omitted = if self.lists[number].is_none() {
-                        self.omitted.of(number, self.all[number])
-                    } else {
-                        &[]
-                    };
-                    reaches.tiles.resize(cluster.len(), [simd.splat(0.0), simd.splat(NEVER)]);
-                    for ([forward, never], &omitted) in reaches.tiles.iter_mut().zip(omitted) {
-                        *forward = simd.select(omitted, *never, *forward);
-                    }
+            } else {
+                reaches.tiles.resize(cluster.len(), [simd.splat(0.0), simd.splat(NEVER)]);
+                for ([forward, never], &omitted) in reaches.tiles.iter_mut().zip(omitted) {
+                    *forward = simd.select(omitted, *never, *forward);
                 }
             }
             reaches.close(simd, cluster);
@@ -290,73 +305,95 @@ impl<'a, S: Simd> Nearest<'a, S> {
         (!(self.search.cancelled)()).then_some(())
     }
 
-    /// Sweeps a block against the group in hand, and offers what passes.
+    /// Sweeps a block against the group in hand. What passes is offered, or left waiting.
     fn meet(&self, worker: &mut Worker, asker: &mut Asker, other: usize) {
-        let (simd, own, Worker { sweep, reaches, offers }) = (self.simd, asker.number, worker);
-        let (groups, is_mutual) = ([own, other].map(|number| self.all[number]), reaches.has_reverse());
-        let mut changes = asker.changes;
+        let (Worker { sweep, reaches, offers }, Asker { number: own, block, waiting, .. }) =
+            (worker, &mut *asker);
+        let ([queries, points], is_mutual) =
+            ([*own, other].map(|number| self.all[number]), reaches.has_reverse());
+        let mut changes = None;
         let mut found = |pairs: &[[u16; 2]], _: &mut Reaches| {
-            vectorised!(simd, self.measure(groups, pairs, offers));
-            if own == other {
-                // No limit holds this square, so an entry is not its own neighbour.
-                for (offer, _) in offers[0].iter_mut().zip(pairs).filter(|(_, pair)| pair[0] == pair[1]) {
-                    offer.square = f32::INFINITY;
+            let offer = |member: u16, group: &Group, other: u16, square: f32| Offer {
+                member,
+                square,
+                entry: group.entries[usize::from(other)],
+            };
+            waiting.extend(pairs.iter().map(|&[query, point]| offer(query, points, point, 0.0)));
+            if is_mutual || waiting.len() >= WAITING_MAX {
+                self.measure(*own, waiting);
+                if is_mutual {
+                    let measured = pairs.iter().zip(&waiting[waiting.len() - pairs.len()..]);
+                    offers.extend(
+                        measured.map(|(&[query, point], own)| offer(point, queries, query, own.square)),
+                    );
+                    self.offer(other, offers);
                 }
-            }
-            for (number, offers) in
-                [own, other].into_iter().zip(&mut *offers).take(1 + usize::from(is_mutual))
-            {
-                let mut lists = self.lock(number).expect("it is asking");
-                vectorised!(simd, lists.offer(simd, &mut offers[..pairs.len()]));
-                changes = if number == own { lists.changes } else { changes };
+                changes = Some(self.offer(*own, waiting));
             }
         };
-        sweep.run(simd, self.groups.space.axes / 2, &mut asker.block, (groups[1], reaches), &mut found);
-        if (changes - asker.changes) * MEMBERS_PER_CHANGE > groups[0].cluster.count {
+        sweep.run(self.simd, self.groups.space.axes / 2, block, (points, reaches), &mut found);
+        if changes
+            .is_some_and(|changes| (changes - asker.changes) * MEMBERS_PER_CHANGE > queries.cluster.count)
+        {
             self.renew(asker);
         }
     }
 
-    /// Turns pairs of the two groups' members into offers to each.
-    #[inline(always)]
-    fn measure(&self, groups: [&Group; 2], pairs: &[[u16; 2]], offers: &mut [Vec<Offer>; 2]) {
+    /// Gives some offers to a group their squares.
+    fn measure(&self, number: usize, offers: &mut [Offer]) {
         let (simd, Matrix { dim, coords }, per_length) =
             (self.simd, self.search.points, self.groups.space.per_length);
-        let [own, other] = groups.map(|group| &group.entries[..]);
-        let [forward, reverse] = offers.each_mut().map(|offers| &mut offers[..pairs.len()]);
-        for ((&[query, point], forward), reverse) in pairs.iter().zip(&mut *forward).zip(&mut *reverse) {
-            *forward = Offer { member: query, square: 0.0, entry: other[usize::from(point)] };
-            *reverse = Offer { member: point, square: 0.0, entry: own[usize::from(query)] };
-        }
-        specialised!(dim in [TUNED_DIM], for at in 0..pairs.len() + PAIRS_AHEAD {
-            if at < pairs.len() {
-                prefetch_row(simd, coords, dim, forward[at].entry & !REPEATED);
-                prefetch_row(simd, coords, dim, reverse[at].entry & !REPEATED);
-            }
-            let Some(at) = at.checked_sub(PAIRS_AHEAD).filter(|&at| at < pairs.len()) else { continue };
-            let row = |offer: Offer| {
-                let start = (offer.entry & !REPEATED) as usize * dim;
-                &coords[start..start + dim]
-            };
-            let square = square(simd, row(forward[at]), row(reverse[at]), per_length);
-            (forward[at].square, reverse[at].square) = (square, square);
-        })
+        let entries = &self.all[number].entries[..];
+        let positions =
+            |offer: &Offer| [entries[usize::from(offer.member)] & !REPEATED, offer.entry & !REPEATED];
+        vectorised!(
+            simd,
+            specialised!(dim in [TUNED_DIM], for at in 0..offers.len() + PAIRS_AHEAD {
+                if let Some([own, other]) = offers.get(at).map(positions) {
+                    prefetch_row(simd, coords, dim, other);
+                    prefetch_row(simd, coords, dim, own);
+                }
+                let Some(offer) = offers.get_mut(at.wrapping_sub(PAIRS_AHEAD)) else { continue };
+                let ([own, other], points) = (positions(offer), Matrix { dim, coords });
+                // No limit holds an infinite square, so an entry is not its own neighbour.
+                let penalty = f32::from_bits(u32::from(own == other) * f32::INFINITY.to_bits());
+                offer.square = square(simd, points.row(own), points.row(other), per_length) + penalty;
+            })
+        )
     }
 
-    fn end(self) -> Shortlisted {
-        let (mut limits, mut spill) = (vec![NEVER; self.wanted.positions.len()], Vec::new());
-        for (group, lists) in self.all.iter().zip(self.lists) {
+    /// Hands a group all these offers, which have been measured. Returns its changes so far.
+    fn offer(&self, number: usize, offers: &mut Vec<Offer>) -> usize {
+        let (simd, mut lists) = (self.simd, self.lock(number).expect("it is asking"));
+        vectorised!(simd, lists.offer(simd, offers));
+        offers.clear();
+        lists.changes
+    }
+
+    /// That of a group's member, if it is wanted.
+    fn row_of(&self, number: usize, member: usize) -> Option<u32> {
+        self.wanted.row_of(self.search.points, self.all[number].entries[member])
+    }
+
+    fn end(mut self) -> (Shortlisted, Places) {
+        let rows = self.wanted.positions.len();
+        let (mut limits, mut places, mut spill, mut first) =
+            (vec![NEVER; rows], vec![None; rows], Vec::new(), 1);
+        for (number, lists) in std::mem::take(&mut self.lists).into_iter().enumerate() {
             let Some(lists) = lists.map(|lists| lists.into_inner().expect("no user panics")) else {
                 continue;
             };
-            let row_of = |member: usize| {
-                self.wanted.row_of(self.search.points, group.entries[member]).expect("it has keys")
-            };
-            let spilt = lists.end(|member, limit| limits[row_of(member) as usize] = limit);
+            let row_of = |member| self.row_of(number, member).expect("it has a limit");
+            let spilt = lists.end(|member, limit| {
+                let row = row_of(member) as usize;
+                (limits[row], places[row]) = (limit, NonZeroU32::new((first + member) as u32));
+            });
             spill.extend(spilt.map(|(member, entry)| [row_of(member), entry]));
+            first += self.all[number].entries.len();
         }
         spill.par_sort_unstable();
-        Shortlisted { limits, squares_per_unit: f64::from(self.groups.space.per_length).powi(-2), spill }
+        let squares_per_unit = f64::from(self.groups.space.per_length).powi(-2);
+        (Shortlisted { limits, squares_per_unit, spill }, places)
     }
 }
 

@@ -13,13 +13,12 @@ const BUCKETS_PER_NEIGHBOUR: usize = 3;
 const STRETCH: f32 = 1.02;
 const SPARE_STEPS: f32 = 2.0;
 
-/// For each tile that `is_wanted`, the squares of its members' guesses, in units. `None` if the cluster has too few members.
+/// For each tile, the squares of its members' guesses, in units. `None` if the cluster has too few members.
 #[inline(always)]
 pub(super) fn guesses<S: Simd>(
     simd: S,
     (cluster, raised): (&Cluster, &[i32]),
     k: usize,
-    is_wanted: impl Fn(usize) -> bool,
 ) -> Option<Vec<Floats>> {
     // A member finds itself too.
     let (words, buckets) =
@@ -34,10 +33,7 @@ pub(super) fn guesses<S: Simd>(
     );
     let mut guesses = vec![Floats::default(); cluster.len()];
     let (mut nearest, mut least) = (vec![Shorts::default(); buckets], vec![[simd.splat(0.0); 8]; k / 8 + 1]);
-    for (number, (tile, guesses)) in tiles().zip(&mut guesses).enumerate() {
-        if !is_wanted(number) {
-            continue;
-        }
+    for (tile, guesses) in tiles().zip(&mut guesses) {
         nearest.fill(Shorts([i16::MIN; LANES]));
         specialised!(words in [8, 10, 12], {
             let mut held = [Shorts::default(); AXES_MAX / 2 + 1];

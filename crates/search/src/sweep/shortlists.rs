@@ -50,7 +50,7 @@ fn square_of(key: f64) -> f32 {
 }
 
 #[inline(always)]
-fn entry_of(key: f64) -> u32 {
+pub(super) fn entry_of(key: f64) -> u32 {
     key.to_bits() as u32
 }
 
@@ -64,8 +64,8 @@ pub(super) struct Offer {
 
 pub(super) struct Shortlists<'a> {
     k: usize,
-    /// Each member's keys, ascending. There are none if it is not wanted.
-    keys: Vec<&'a mut [f64]>,
+    /// Each member's `k` keys, ascending. They lie together, so that offers to one group touch few pages.
+    keys: &'a mut [f64],
     /// [`NEVER`] for a member that is not wanted, or has given up.
     limits: Vec<Floats>,
     offers: Vec<u16>,
@@ -75,24 +75,19 @@ pub(super) struct Shortlists<'a> {
 }
 
 impl<'a> Shortlists<'a> {
-    pub fn new(k: usize, keys: Vec<&'a mut [f64]>) -> Self {
-        let limits = vec![Lanes([NEVER; LANES]); keys.len().div_ceil(LANES)];
-        Self { k, limits, offers: vec![0; keys.len()], keys, spill: Vec::new(), changes: 0 }
-    }
-
-    pub fn wants_tile(&self, tile: usize) -> bool {
-        self.keys[tile * LANES..].iter().take(LANES).any(|keys| !keys.is_empty())
+    pub fn new(k: usize, keys: &'a mut [f64]) -> Self {
+        let members = keys.len() / k;
+        let limits = vec![Lanes([NEVER; LANES]); members.div_ceil(LANES)];
+        Self { k, limits, offers: vec![0; members], keys, spill: Vec::new(), changes: 0 }
     }
 
     /// Gives the wanted members their first limits.
-    pub fn begin(&mut self, guesses: &[Floats]) {
-        let limits: &mut [f32] = bytemuck::cast_slice_mut(&mut self.limits);
-        for ((keys, limit), &guess) in
-            self.keys.iter_mut().zip(limits).zip(bytemuck::cast_slice::<_, f32>(guesses))
-        {
-            keys.fill(key(f32::INFINITY, 0));
-            *limit = if keys.is_empty() { NEVER } else { limit_for(guess) };
+    pub fn begin(&mut self, guesses: &[Floats], is_wanted: impl Fn(usize) -> bool) {
+        let limits = &mut bytemuck::cast_slice_mut::<_, f32>(&mut self.limits)[..self.offers.len()];
+        for (member, (limit, &guess)) in limits.iter_mut().zip(bytemuck::cast_slice(guesses)).enumerate() {
+            *limit = if is_wanted(member) { limit_for(guess) } else { NEVER };
         }
+        self.keys.fill(key(f32::INFINITY, 0));
     }
 
     #[inline(always)]
@@ -121,20 +116,18 @@ impl<'a> Shortlists<'a> {
         let offers = &offers[..count];
         specialised!(k in [20], for at in 0..count + KEYS_AHEAD {
             if let Some(ahead) = offers.get(at) {
-                let keys = self.keys[usize::from(ahead.member)].as_ptr();
+                let keys = self.keys.as_ptr().wrapping_add(usize::from(ahead.member) * k);
                 (0..k.min(4 * 8)).step_by(8).chain([k - 1]).for_each(|key| simd.prefetch(keys.wrapping_add(key)));
             }
             let Some(&Offer { member, square, entry }) = offers.get(at.wrapping_sub(KEYS_AHEAD)) else { continue };
-            let (keys, limit) = (&mut self.keys[usize::from(member)][..k], &mut limits[usize::from(member)]);
-            let dropped = greater(keys[k - 1], key(square, entry));
-            insert(keys, key(square, entry));
-            // As integers, the bits of limits order as those do, and their minimum needs no branch.
-            *limit = f32::from_bits((limit.to_bits() as i32).min(limit_for(square_of(keys[k - 1])).to_bits() as i32) as u32);
+            let (keys, limit) = (&mut self.keys[usize::from(member) * k..][..k], &mut limits[usize::from(member)]);
+            let [last, dropped] = insert(keys, key(square, entry));
+            *limit = lesser(limit_for(square_of(last)), *limit);
             if square_of(dropped) <= *limit {
                 self.spill.push(Offer { member, square: square_of(dropped), entry: entry_of(dropped) });
             }
         });
-        if self.spill.len() > SPILL_MAX * self.keys.len() {
+        if self.spill.len() > SPILL_MAX * self.offers.len() {
             self.make_room();
         }
     }
@@ -143,8 +136,8 @@ impl<'a> Shortlists<'a> {
     #[cold]
     fn make_room(&mut self) {
         let (limits, room): (&mut [f32], _) =
-            (bytemuck::cast_slice_mut(&mut self.limits), SPILL_MAX * self.keys.len() / 2);
-        let mut counts = Vec::from_iter((0..self.keys.len()).map(|member| (0, member)));
+            (bytemuck::cast_slice_mut(&mut self.limits), SPILL_MAX * self.offers.len() / 2);
+        let mut counts = Vec::from_iter((0..self.offers.len()).map(|member| (0, member)));
         for &Offer { member, square, .. } in &self.spill {
             counts[usize::from(member)].0 += usize::from(square <= limits[usize::from(member)]);
         }
@@ -159,13 +152,14 @@ impl<'a> Shortlists<'a> {
 
     /// Ends the search. Calls `done` with each member that holds all that it needs and its limit, and returns their spill.
     pub fn end(self, mut done: impl FnMut(usize, f32)) -> impl Iterator<Item = (usize, u32)> {
-        let Self { keys, mut limits, spill, .. } = self;
+        let Self { k, keys, mut limits, spill, .. } = self;
         for (member, (keys, limit)) in
-            keys.iter().zip(bytemuck::cast_slice_mut::<_, f32>(&mut limits)).enumerate()
+            keys.chunks_exact(k).zip(bytemuck::cast_slice_mut::<_, f32>(&mut limits)).enumerate()
         {
-            match keys.last() {
-                Some(&last) if limit_for(square_of(last)) <= *limit => done(member, *limit),
-                _ => *limit = NEVER,
+            if limit_for(square_of(keys[k - 1])) <= *limit {
+                done(member, *limit);
+            } else {
+                *limit = NEVER;
             }
         }
         let is_held = move |&Offer { member, square, .. }: &Offer| {
@@ -180,24 +174,33 @@ fn greater(a: f64, b: f64) -> f64 {
     if a > b { a } else { b }
 }
 
-/// Puts a key in its place, and drops the last.
 #[inline(always)]
-fn insert(keys: &mut [f64], key: f64) {
-    let lesser = |a: f64, b: f64| if a < b { a } else { b };
+fn lesser<T: PartialOrd>(a: T, b: T) -> T {
+    if a < b { a } else { b }
+}
+
+/// Puts a key in its place. Returns the key that is now the last, and the one that has dropped out.
+#[inline(always)]
+fn insert(keys: &mut [f64], key: f64) -> [f64; 2] {
+    // With `lesser` on the outside, LLVM stores by a mask, which is slow on AMD.
+    let middle = |before: f64, own: f64| greater(before, lesser(own, key));
     let mut end = keys.len();
+    let last = middle(keys.get(end.wrapping_sub(2)).copied().unwrap_or(0.0), keys[end - 1]);
+    let dropped = greater(keys[end - 1], key);
     while end > 4 {
         let old: [f64; 5] = keys[end - 5..end].try_into().expect("there are five");
-        let new: [f64; 4] = std::array::from_fn(|at| lesser(old[at + 1], greater(old[at], key)));
+        let new: [f64; 4] = std::array::from_fn(|at| middle(old[at], old[at + 1]));
         keys[end - 4..end].copy_from_slice(&new);
         end -= 4;
     }
     for at in (1..end).rev() {
-        keys[at] = lesser(keys[at], greater(keys[at - 1], key));
+        keys[at] = middle(keys[at - 1], keys[at]);
     }
-    keys[0] = lesser(keys[0], key);
+    keys[0] = middle(0.0, keys[0]);
+    [last, dropped]
 }
 
-/// What a search has found beside the keys. Each entry has the *row* of its first wanted copy.
+/// What a search has found beside the entries of the keys. Each entry has the *row* of its first wanted copy.
 pub(crate) struct Shortlisted {
     /// For each row, its limit in units, or [`NEVER`] if it has no shortlist.
     pub(super) limits: Vec<f32>,
@@ -213,10 +216,10 @@ impl Shortlisted {
         Some(f64::from(self.limits[row as usize]) * self.squares_per_unit).filter(|&limit| limit >= 0.0)
     }
 
-    /// Appends the shortlist of a row that has one, given its keys: the other swept entries that can matter to it, and few more.
+    /// Appends the shortlist of a row that has one, given its keys' entries: the other swept entries that can matter to it, and few more.
     #[inline]
-    pub fn extend(&self, row: u32, keys: &[f64], entries: &mut Vec<u32>) {
-        entries.extend(keys.iter().map(|&key| entry_of(key)));
+    pub fn extend(&self, row: u32, held: &[u32], entries: &mut Vec<u32>) {
+        entries.extend_from_slice(held);
         let spill = &self.spill[self.spill.partition_point(|spilt| spilt[0] < row)..];
         entries.extend(spill.iter().take_while(|spilt| spilt[0] == row).map(|spilt| spilt[1]));
     }

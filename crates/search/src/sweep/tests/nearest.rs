@@ -53,8 +53,8 @@ fn a_block_has_its_error_in_both_ways() {
 #[test]
 fn only_a_member_whose_limit_has_fallen_below_its_guess_is_done() {
     let (mut keys, mut done) = ([0.0; 3], Vec::new());
-    let mut lists = Shortlists::new(1, keys.chunks_mut(1).collect());
-    lists.begin(&[Portable.splat(1.0)]);
+    let mut lists = Shortlists::new(1, &mut keys);
+    lists.begin(&[Portable.splat(1.0)], |member| member < 2);
     let mut offers =
         [(0, 0.9), (1, limit_for(1.0))].map(|(member, square)| Offer { member, square, entry: 7 });
     lists.offer(Portable, &mut offers);
@@ -62,7 +62,7 @@ fn only_a_member_whose_limit_has_fallen_below_its_guess_is_done() {
     assert_eq!(done, [(0, limit_for(0.9))]);
 }
 
-/// Holds eager searches of everything, of a range and of some flags against brute force. Returns the share of the entries that the
+/// Holds eager searches of everything, of two ranges and of some flags against brute force. Returns the share of the entries that the
 /// sweep answered for.
 fn check_nearest(seed: u64, points: &Points, k: usize, sizes: Sizes) -> f64 {
     let (random, order, count) = (&mut Random(seed), Index::build(points.clone()).points, points.len());
@@ -80,9 +80,8 @@ fn check_nearest(seed: u64, points: &Points, k: usize, sizes: Sizes) -> f64 {
         let index = with_sizes(Index::build_with(points.clone(), kernel, &|| false).unwrap(), sizes);
         let (start, flags) =
             (random.below(count / 2), Vec::from_iter((0..count).map(|_| random.below(8) > 0)));
-        for (range, flags) in
-            [(0..count, None), (start..start + count / 3, None), (0..count, Some(&flags[..]))]
-        {
+        let ranges = [0..count, start..start + count / 3, count / 10..count].map(|range| (range, None));
+        for (range, flags) in ranges.into_iter().chain([(0..count, Some(&flags[..]))]) {
             let lists = index.self_neighbours_in(range.clone(), k, flags, &|| false).unwrap();
             for (row, (positions, squared)) in expected[range].iter().enumerate() {
                 let length = if flags.is_none_or(|flags| flags[row]) { k } else { 0 };
