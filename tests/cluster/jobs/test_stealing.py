@@ -90,6 +90,31 @@ def test_a_node_that_dies_after_thefts_with_whole_copies_costs_only_time(run, fa
     assert report["faults"] and report["kinds"]["index"]["copied_bytes"] > 0
 
 
+def test_a_team_rebuilds_a_lost_region_each_from_the_routed_points(run, failpoints, shared_cluster):
+    failpoints.arm("job.judge_speed", "always error")  # Or a starved node may rightly be left out.
+    failpoints.arm("task.answer.start")
+    folders = [Path(node["dir"]) for node in shared_cluster.status()["nodes"]]
+
+    def indexings() -> set[tuple[str, str]]:
+        marks = (path for folder in folders for path in find_files(folder, "files/job-*/begun-*-index-*"))
+        return {(path.parent.name, path.name) for path in marks}
+
+    def lose_an_owner() -> None:
+        owner = failpoints.wait("task.answer.start")
+        earlier = indexings()
+        failpoints.arm("task.index.computed", "always hold")
+        os.killpg(os.getpgid(owner), signal.SIGKILL)
+        shared_cluster.wait_for(lambda _: len(indexings() - earlier) >= NODES - 1)
+        (failpoints.folder / "task.index.computed").unlink()
+
+    report = run("team", lose_an_owner)
+    lost_at = min(fault["time"] for fault in report["faults"])
+    later = report | {"timeline": [span for span in report["timeline"] if span["start"] >= lost_at]}
+    assert len({span["node"] for span in later["timeline"] if span["task"]["stage"] == "index"}) == NODES - 1
+    assert len(nodes_that_ran(later, "search")) > 1 and not nodes_that_ran(later, "scout-search")
+    assert report["kinds"]["home-lists"]["replicated_bytes"] > 0
+
+
 def test_regions_of_several_segments_stay_on_their_owners_and_survive_a_kill(run, failpoints):
     failpoints.arm("job.judge_speed", "always error")  # Or a region may rightly leave a starved owner.
     failpoints.arm("task.measure.end", "crash")
