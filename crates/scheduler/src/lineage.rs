@@ -3,7 +3,7 @@
 use std::collections::HashMap;
 use std::sync::Arc;
 
-use kestrel_task::{Dependencies, FileId, Graph, Input, Kind, Stage, TaskId};
+use kestrel_task::{FileId, Graph, Input, Kind, Stage, TaskId};
 
 use crate::availability::{Availability, ReadableHosts};
 use crate::protocol::{NodeId, Receipt};
@@ -221,42 +221,31 @@ impl Lineage {
         self.shuffle_bytes.get(&kind).map_or(&[], Vec::as_slice)
     }
 
-    /// The only tasks that can send shuffle blocks to `reader` by this rule, if enough has run to tell.
-    pub fn dependencies(&self, those: Dependencies, reader: u32, first_is_complete: bool) -> Option<&[u32]> {
-        match those {
-            Dependencies::AddressedBy(first) => {
-                let has_run = self.has_run(self.graph.producer(first)?.stage, reader) == Some(true);
-                has_run.then(|| {
-                    self.file(FileId { kind: first, index: reader }).map_or(&[][..], |file| &file.keys)
-                })
-            }
-            Dependencies::Addressing(first) => first_is_complete.then(|| self.inbox(first, reader)),
-        }
+    /// The parts that a sender wrote to in the first pass, ascending. `None` until it has run.
+    pub fn first_pass_of(&self, sender: u32) -> Option<&[u32]> {
+        let has_run = self.has_run(self.graph.producer(Kind::FIRST_PASS)?.stage, sender)?;
+        let file = self.file(FileId { kind: Kind::FIRST_PASS, index: sender });
+        has_run.then(|| file.map_or(&[][..], |file| &file.keys))
     }
 
-    /// The only regions that may write blocks of `kind` to this part, if those are known to be only some.
-    pub fn early_senders(&self, kind: Kind, reader: u32) -> Option<&[u32]> {
+    /// The only regions that may write to this part in the first pass, if those are known to be only some.
+    pub fn early_senders(&self, reader: u32) -> Option<&[u32]> {
         let layout = self.graph.layout();
         let of_region = self.early_senders.get((reader / layout.parts / layout.segments) as usize)?;
-        of_region
-            .get((reader % layout.parts) as usize)
-            .map(Vec::as_slice)
-            .filter(|_| kind == Kind::FIRST_PASS)
+        of_region.get((reader % layout.parts) as usize).map(Vec::as_slice)
     }
 
     /// Whether a file is addressed to a task that would not have waited for it.
     fn is_unsolicited(&self, id: FileId, keys: &[u32]) -> bool {
-        let addresses = |first: Kind, from: u32, to: u32| {
-            let is_unknown =
-                self.graph.producer(first).and_then(|spec| self.has_run(spec.stage, from)) != Some(true);
-            let file = self.file(FileId { kind: first, index: from });
-            is_unknown || file.is_some_and(|file| file.keys.binary_search(&to).is_ok())
-        };
+        let may_exist =
+            |sender, part| self.first_pass_of(sender).is_none_or(|parts| parts.binary_search(&part).is_ok());
         let (those, region) = (self.graph.dependencies(id.kind), id.index / self.graph.layout().segments);
         keys.iter().any(|&key| match those {
-            Some(Dependencies::AddressedBy(first)) => !addresses(first, key, id.index),
-            Some(Dependencies::Addressing(first)) => !addresses(first, id.index, key),
-            None => self.early_senders(id.kind, key).is_some_and(|senders| !senders.contains(&region)),
+            Some(those) => !those.allows([id.index, key], may_exist),
+            None => {
+                id.kind == Kind::FIRST_PASS
+                    && self.early_senders(key).is_some_and(|senders| !senders.contains(&region))
+            }
         })
     }
 

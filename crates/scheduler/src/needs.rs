@@ -129,19 +129,34 @@ impl Needs {
 impl Lineage {
     /// Returns a test of whether a task's shuffle blocks of `kind` have all been written.
     fn is_delivered(&self, kind: Kind) -> impl Fn(u32) -> bool {
-        let is_complete = self.is_complete(kind);
-        let those = self.graph().dependencies(kind);
-        let first_is_complete = those.is_some_and(|those| self.is_complete(those.first()));
-        let producer = self.graph().producer(kind).expect("a shuffle has a writer").stage;
+        let (is_complete, those) = (self.is_complete(kind), self.graph().dependencies(kind));
+        let writers = self.graph().producer(kind).expect("a shuffle has a writer").stage;
+        let senders = self.graph().producer(Kind::FIRST_PASS).map(|spec| spec.stage);
+        let all_have_sent = self.is_complete(Kind::FIRST_PASS);
+        let has_sent = move |region: &u32| {
+            senders.is_some_and(|stage| {
+                self.graph().tasks_of(stage, *region).all(|index| self.has_run(stage, index) == Some(true))
+            })
+        };
+        let has_first_pass = move |part| {
+            all_have_sent || self.early_senders(part).is_some_and(|regions| regions.iter().all(has_sent))
+        };
         move |reader| {
-            let has_run = move |index| self.has_run(producer, index) == Some(true);
-            let have_run = |writers: &[u32]| writers.iter().copied().all(has_run);
-            let has_sent = |region: &u32| self.graph().tasks_of(producer, *region).all(has_run);
-            is_complete
-                || self.early_senders(kind, reader).is_some_and(|regions| regions.iter().all(has_sent))
-                || those
-                    .and_then(|those| self.dependencies(those, reader, first_is_complete))
-                    .is_some_and(have_run)
+            let has_written =
+                |[from, to]: [u32; 2]| to != reader || self.has_run(writers, from) == Some(true);
+            match those {
+                _ if is_complete => true,
+                None => kind == Kind::FIRST_PASS && has_first_pass(reader),
+                Some(those) if those.is_reply => {
+                    let sender = those.sender(reader);
+                    let parts = self.first_pass_of(sender);
+                    parts.is_some_and(|parts| parts.iter().all(|&part| has_written(those.ends(sender, part))))
+                }
+                Some(those) => those.parts(reader).all(|part| {
+                    let mut senders = self.inbox(Kind::FIRST_PASS, part).iter();
+                    has_first_pass(part) && senders.all(|&sender| has_written(those.ends(sender, part)))
+                }),
+            }
         }
     }
 

@@ -111,7 +111,7 @@ pub fn parse_mark(path: &str) -> Option<(AttemptId, Stage)> {
 
 /// Raise it whenever a release changes what a task writes, or what it takes its inputs to mean. A coordinator that finds
 /// receipts of another format starts the job again.
-pub const TASK_FORMAT: u32 = 8;
+pub const TASK_FORMAT: u32 = 9;
 
 /// Why a job fails if its coordinator or a worker meets two plans in its folder.
 pub const SECOND_PLAN: &str = "the job's plan was lost, and round 0 has made another plan; \

@@ -258,6 +258,10 @@ fn one() -> u32 {
     1
 }
 
+/// See [`Layout::groups`]. Each group is two more tasks for every region (`journal/designs/groups.md`).
+const GROUPS_MAX: u32 = 4;
+const GROUP_PARTS_MIN: u32 = 4;
+
 /// How a plan divides a job's work among tasks.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Layout {
@@ -287,5 +291,17 @@ impl Layout {
     /// Whether a region's helpers are scouts, so that it runs all its parts itself. That holds for no job with queries.
     pub fn has_scouts(self) -> bool {
         self.regions > 1 && self.exchange == Exchange::Sketch && self.parts > 1 && self.segments == 1
+    }
+
+    /// How many tasks share each segment's second pass. Each takes up what a run of consecutive parts of `match` has left, so
+    /// it can begin while later parts are searched, and a lost region holds up only the groups that it wrote to.
+    /// A region of several segments has one, since each would read them all.
+    pub fn groups(self) -> u32 {
+        if self.has_scouts() { (self.parts / GROUP_PARTS_MIN).clamp(1, GROUPS_MAX) } else { 1 }
+    }
+
+    /// The group that a part belongs to, within their segment. It takes the part's own number or its task's index.
+    pub fn group_of(self, part: u32) -> u32 {
+        part % self.parts * self.groups() / self.parts
     }
 }

@@ -51,10 +51,9 @@ pub fn keep_drops(drops: Ragged<u16>) -> Drops {
     Drops { counts: write_numbers(&counts), drops: drops.into_values() }
 }
 
-/// Undoes [`keep_drops`] for so many `points`.
-pub fn kept_drops(kept: &Drops, points: usize) -> Option<Ragged<u16>> {
-    let (counts, mut drops) = (read_numbers(&kept.counts, points)?, Ragged::default());
-    drops.extend(counts.into_iter().map(|count| count as usize), &kept.drops).map(|()| drops)
+/// Undoes [`keep_drops`] for so many `points`, and appends them to `drops`.
+pub fn append_kept_drops(drops: &mut Ragged<u16>, kept: &Drops, points: usize) -> Option<()> {
+    drops.extend(read_numbers(&kept.counts, points)?.into_iter().map(|count| count as usize), &kept.drops)
 }
 
 /// What to expect of the answers to some whole points. Each comes with its levels, its drops and the code of its shrunken radius.

@@ -70,7 +70,8 @@ pub fn match_sketches(context: Context) -> Result<TaskOutput> {
     let files = context.files;
     let reception = Reception::load(Segment::of_part(context)?.0, Pass::Coarse)?;
     let store = |Kept { sender, flags, sketches }| {
-        ((sender, Survivors(write_flags(&flags))), (sender, sketches.store(reception.segment)))
+        let reply = (reply_key(reception.segment, sender), Survivors(write_flags(&flags)));
+        (reply, (sender, sketches.store(reception.segment)))
     };
     let mut sifted = [MATCH_LEADS, REMATCH_LEADS]
         .into_iter()
@@ -80,6 +81,11 @@ pub fn match_sketches(context: Context) -> Result<TaskOutput> {
     SURVIVORS.write(files, replies)?;
     MATCHED.write(files, kept)?;
     Ok(TaskOutput::default())
+}
+
+/// The sender's task of `refine` that this part replies to.
+fn reply_key(Segment { context, layout, .. }: Segment, sender: u32) -> u32 {
+    sender * layout.groups() + layout.group_of(context.index)
 }
 
 /// The `ScoutMatch` stage, or `ScoutRematch` if the part `is_redone`.
@@ -109,7 +115,8 @@ fn search<T: Send>(
     // When the task is redone and its survivors are safe, the other sketches are known to have no candidate.
     for (sender, message) in messages.iter().filter(|_| is_redone) {
         let sent = message.runs.iter().map(|run| run.count).sum();
-        earlier.0.extend(SURVIVORS.read_one(files, *sender)?.map(|flags| (*sender, sent, flags.0)));
+        let flags = SURVIVORS.read_one(files, reply_key(reception.segment, *sender))?;
+        earlier.0.extend(flags.map(|flags| (*sender, sent, flags.0)));
     }
     messages.retain(|&(sender, _)| earlier.0.is_empty() || earlier.0.iter().any(|known| known.0 == sender));
     let open = |sender, rule, message: &Support| {

@@ -3,6 +3,7 @@
 
 mod any_rule;
 mod clusters;
+mod groups;
 mod ids;
 mod job;
 mod kernels;

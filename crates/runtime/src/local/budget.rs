@@ -107,8 +107,10 @@ impl MemoryBudget {
         let bytes = match (width, plan) {
             (Width::Shards, _) => self.shard_task_bytes,
             (Width::IdBuckets, _) => ID_BUCKET_BYTES,
-            (Width::Regions | Width::Segments | Width::Parts, Some(plan)) => plan.chosen.task_memory_bytes,
-            (Width::Fixed(_), _) | (Width::Regions | Width::Segments | Width::Parts, None) => self.task_bytes,
+            (Width::Fixed(_), _) | (_, None) => self.task_bytes,
+            (Width::Regions | Width::Segments | Width::Parts | Width::Groups, Some(plan)) => {
+                plan.chosen.task_memory_bytes
+            }
         };
         (self.task_bytes / bytes.max(1)).clamp(1, self.threads) as usize
     }

@@ -327,9 +327,9 @@ impl Model {
         let key_count = if self.graph.is_shuffled(id.kind) && readers > 0 { 1 + dice.below(12) } else { 0 };
         let mut keys: Vec<u32> = (0..key_count).map(|_| dice.below(readers) as u32).collect();
         if let Some(those) = self.graph.dependencies(id.kind) {
-            keys = self.may_write_to(id.index, those).into_iter().filter(|_| dice.below(4) > 0).collect();
-        }
-        if self.is_connected() && self.graph.is_shuffled(id.kind) {
+            keys = self.may_write_to(id.index, those);
+            keys.retain(|_| self.is_connected() || dice.below(4) > 0);
+        } else if self.is_connected() && self.graph.is_shuffled(id.kind) {
             keys = (0..readers as u32).collect();
         }
         if id.kind == Kind::FIRST_PASS && self.has_own_senders {
@@ -426,15 +426,11 @@ impl Model {
     }
 
     fn may_write_to(&self, writer: u32, those: Dependencies) -> Vec<u32> {
-        let files = self.files(those.first());
-        match those {
-            Dependencies::AddressedBy(_) => {
-                files.filter(|(_, file)| file.keys.contains(&writer)).map(|(id, _)| id.index).collect()
-            }
-            Dependencies::Addressing(_) => {
-                files.filter(|(id, _)| id.index == writer).flat_map(|(_, file)| file.keys.clone()).collect()
-            }
-        }
+        let blocks = self
+            .files(Kind::FIRST_PASS)
+            .flat_map(|(id, file)| file.keys.iter().map(move |&part| those.ends(id.index, part)));
+        let readers = blocks.filter(|ends| ends[0] == writer).map(|ends| ends[1]);
+        Vec::from_iter(std::collections::BTreeSet::from_iter(readers))
     }
 
     pub fn results(&self) -> impl Iterator<Item = (&FileId, &Output)> {

@@ -9,9 +9,7 @@ use std::path::Path;
 
 use kestrel_scheduler::metrics::{Ending, Report, Span};
 use kestrel_scheduler::protocol::Waits;
-use kestrel_task::{
-    Class, FileId, Graph, Input, JobSpec, Kind, PlanSummary, Revision, Stage, StageSpec, TaskId, Width,
-};
+use kestrel_task::{Class, FileId, Graph, Input, JobSpec, Kind, PlanSummary, Revision, Stage, TaskId, Width};
 
 use crate::light;
 use crate::model::{Dice, hash};
@@ -23,6 +21,8 @@ const NEIGHBOURS: u64 = 140;
 const WORKER_MEMORY_BYTES: u64 = (3 << 30) / 5 * 4;
 /// The time of a second `match` over that of the first, for a report that has none. Measured on 400 machines.
 const USUAL_REDO_SHARE: f64 = 0.56;
+/// What a task of the second pass costs before its first message: reading the region's radii, and its passes over them. An estimate.
+const GROUP_SECONDS: f64 = 0.1;
 /// A node that began a part this long after its last task had ended was waiting for that part's sender.
 const IDLE_SECONDS_MIN: f64 = 1.0;
 
@@ -182,7 +182,7 @@ impl Record {
     /// How much of this shuffle a reader gets from each sender, in no unit. The whole is taken to follow the reader's CPU
     /// time, to within a quarter.
     pub fn shuffle_size(&self, kind: Kind, index: u32) -> f64 {
-        let Some(spec) = self.shuffle_reader(kind) else { return 1.0 };
+        let Some(spec) = self.graph.shuffle_reader(kind) else { return 1.0 };
         let size = self.cost(TaskId { stage: spec.stage, index }).cpu_seconds
             * Dice(index.into()).between(0.75, 1.25);
         if spec.width != Width::Parts {
@@ -194,21 +194,22 @@ impl Record {
         if index % parts < early { size } else { size * f64::from(parts - early) / neighbours }
     }
 
-    fn shuffle_reader(&self, kind: Kind) -> Option<&StageSpec> {
-        self.graph.readers(kind).find(|spec| spec.input(kind) == Some(Input::Shuffle(kind)))
-    }
-
     /// The tasks that a shuffle's file is addressed to. Regions write to their neighbours, and other tasks to all.
     pub fn keys(&self, id: FileId) -> Vec<u32> {
-        let (Some(writer), Some(reader)) = (self.graph.producer(id.kind), self.shuffle_reader(id.kind))
+        let (Some(writer), Some(reader)) = (self.graph.producer(id.kind), self.graph.shuffle_reader(id.kind))
         else {
             return Vec::new();
         };
         let readers = 0..self.graph.tasks(reader.stage);
+        if let Some(those) = self.graph.dependencies(id.kind) {
+            let sends = |sender, part| self.sends_to_part(sender, part);
+            return readers.filter(|&key| those.allows([id.index, key], sends)).collect();
+        }
         let is_read = |key: &u32| match (writer.width, reader.width) {
             _ if !writer.is_regional() || !reader.is_regional() => true,
             (_, Width::Parts) => self.sends_to_part(id.index, *key),
             (Width::Parts, _) => self.sends_to_part(*key, id.index),
+            (Width::Groups, _) => parts_of(&self.graph, id.index).any(|part| self.sends_to_part(*key, part)),
             _ => self.are_neighbours(id.index, *key),
         };
         readers.filter(is_read).collect()
@@ -324,6 +325,10 @@ fn costs(report: &Report, graph: &Graph, first: &BTreeMap<TaskId, &Span>) -> BTr
             costs.insert(stage, Vec::from_iter((0..graph.tasks(stage)).map(cost)));
         }
     }
+    let is_grouped = |task: &TaskId| task.stage == Stage::Measure && task.index >= graph.regions();
+    if !first.keys().any(is_grouped) {
+        divide_among_groups(graph, &mut costs);
+    }
     let matches = costs.get_mut(&Stage::Match).expect("the job has the sketch exchange");
     for span in
         report.timeline.iter().filter(|span| span.task.stage == Stage::Match && span.ending == Ending::Done)
@@ -333,6 +338,32 @@ fn costs(report: &Report, graph: &Graph, first: &BTreeMap<TaskId, &Span>) -> BTr
         }
     }
     costs
+}
+
+/// The parts of `match` that one task of `measure` takes up.
+fn parts_of(graph: &Graph, index: u32) -> std::ops::Range<u32> {
+    graph.sources(TaskId { stage: Stage::Measure, index }, Input::Parts(Kind::Matched))
+}
+
+/// An older report has one task of `refine` and of `measure` for each region. Its groups share that as their parts share `match`,
+/// and each pays [`GROUP_SECONDS`] more.
+fn divide_among_groups(graph: &Graph, costs: &mut BTreeMap<Stage, Vec<Cost>>) {
+    let seconds =
+        |index| parts_of(graph, index).map(|at| costs[&Stage::Match][at as usize].cpu_seconds).sum();
+    let seconds: Vec<f64> = (0..graph.tasks(Stage::Measure)).map(seconds).collect();
+    let groups = graph.layout().groups() as usize;
+    for stage in [Stage::Refine, Stage::Measure].into_iter().filter(|_| groups > 1) {
+        let divide = |(whole, seconds): (&Cost, &[f64])| {
+            let shares = seconds.iter().map(|own| own / seconds.iter().sum::<f64>().max(f64::MIN_POSITIVE));
+            Vec::from_iter(shares.map(|share| Cost {
+                cpu_seconds: share * whole.cpu_seconds + GROUP_SECONDS,
+                waits: Waits { inputs: share as f32 * whole.waits.inputs, ..whole.waits },
+                ..*whole
+            }))
+        };
+        let divided = costs[&stage].iter().zip(seconds.chunks(groups)).flat_map(divide).collect();
+        costs.insert(stage, divided);
+    }
 }
 
 /// The recorded stage whose tasks' CPU times give the sizes of this one's files.

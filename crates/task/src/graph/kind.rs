@@ -193,24 +193,6 @@ pub enum Class {
     Result,
 }
 
-/// The only tasks that write to a reader in some shuffle, given an earlier shuffle. The reader
-/// need then wait only for those, so that a slow or lost region holds up just its neighbours.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Dependencies {
-    /// Those that the reader's own file of that kind is addressed to.
-    AddressedBy(Kind),
-    /// Those whose files of that kind are addressed to the reader.
-    Addressing(Kind),
-}
-
-impl Dependencies {
-    /// The earlier shuffle, whose keys tell who will write.
-    pub const fn first(self) -> Kind {
-        let (Self::AddressedBy(kind) | Self::Addressing(kind)) = self;
-        kind
-    }
-}
-
 impl Kind {
     /// The exchange's first pass. Every later message follows from it, and is in proportion to it.
     pub const FIRST_PASS: Kind = Kind::Support;
@@ -297,13 +279,13 @@ impl Kind {
         }
     }
 
-    /// Every later message follows the first pass, there or back.
-    pub(super) const fn dependencies(self) -> Option<Dependencies> {
+    /// For a later message of the exchange, which all follow the first pass: whether it goes back.
+    pub(super) const fn is_reply(self) -> Option<bool> {
         match self {
             Kind::Survivors | Kind::Estimates | Kind::Requests | Kind::Answers | Kind::TieBreaks => {
-                Some(Dependencies::AddressedBy(Kind::Support))
+                Some(true)
             }
-            Kind::Refinements | Kind::Details | Kind::Ties => Some(Dependencies::Addressing(Kind::Support)),
+            Kind::Refinements | Kind::Details | Kind::Ties => Some(false),
             _ => None,
         }
     }

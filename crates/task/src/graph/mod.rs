@@ -3,13 +3,15 @@
 //! `kind` and `stage` name the files and the tasks, and `table` lists those that a job has, given its options and its
 //! plan. A [`Graph`] holds that list, and answers a scheduler's questions about it.
 
+mod dependencies;
 mod kind;
 mod stage;
 mod table;
 
 use std::ops::Range;
 
-pub use kind::{Class, Dependencies, FileId, Kind};
+pub use dependencies::Dependencies;
+pub use kind::{Class, FileId, Kind};
 pub use stage::{Input, Stage, StageSpec, TaskId, Width};
 
 use crate::{JobSpec, Layout, PlanSummary};
@@ -68,7 +70,7 @@ impl Graph {
                 && match input {
                     Input::Own(_) => readers == writers,
                     Input::Region(_) => spec.is_regional() && producer.is_regional(),
-                    Input::Parts(_) => spec.is_undivided() && writers == readers * self.parts(),
+                    Input::Parts(_) => spec.is_regional() && producer.is_regional() && writers >= readers,
                     Input::Every(_) | Input::Shuffle(_) => true,
                     Input::Earlier(_) | Input::Leads(_) => false,
                 };
@@ -111,7 +113,9 @@ impl Graph {
             Width::Fixed(count) => count,
             Width::Shards => self.shards,
             Width::IdBuckets => self.id_buckets,
-            Width::Regions | Width::Segments | Width::Parts => self.regions() * self.tasks_per_region(stage),
+            Width::Regions | Width::Segments | Width::Parts | Width::Groups => {
+                self.regions() * self.tasks_per_region(stage)
+            }
         }
     }
 
@@ -119,6 +123,7 @@ impl Graph {
     pub fn tasks_per_region(&self, stage: Stage) -> u32 {
         match self.spec(stage).width {
             Width::Parts => self.layout.segments * self.layout.parts,
+            Width::Groups => self.layout.segments * self.layout.groups(),
             Width::Segments => self.layout.segments,
             _ => 1,
         }
@@ -182,11 +187,17 @@ impl Graph {
             Input::Own(_) | Input::Earlier(_) | Input::Leads(_) => index..index + 1,
             Input::Region(_) => producer()
                 .map_or(0..0, |producer| self.tasks_of(producer, index / self.tasks_per_region(stage))),
-            Input::Parts(_) => index * self.parts()..(index + 1) * self.parts(),
+            Input::Parts(_) => producer().map_or(0..0, |finer| self.within(TaskId { stage, index }, finer)),
             Input::Every(_) | Input::Shuffle(_) => {
                 0..producer().map_or(self.shards, |stage| self.tasks(stage))
             }
         }
+    }
+
+    /// The tasks of a stage that is divided at least as finely, whose work falls within this task's.
+    fn within(&self, TaskId { stage, index }: TaskId, finer: Stage) -> Range<u32> {
+        let edge = |index: u32| (index * self.tasks_per_region(finer)).div_ceil(self.tasks_per_region(stage));
+        edge(index)..edge(index + 1)
     }
 
     /// The inverse of [`Self::sources`]: the tasks of `stage` that may read file `index` for this input.
@@ -196,25 +207,36 @@ impl Graph {
             Input::Region(kind) => self
                 .producer(kind)
                 .map_or(0..0, |producer| self.tasks_of(stage, index / self.tasks_per_region(producer.stage))),
-            Input::Parts(_) => index / self.parts()..index / self.parts() + 1,
+            Input::Parts(kind) => self.producer(kind).map_or(0..0, |finer| {
+                let reader = index * self.tasks_per_region(stage) / self.tasks_per_region(finer.stage);
+                reader..reader + 1
+            }),
             Input::Every(_) | Input::Shuffle(_) => 0..self.tasks(stage),
         }
     }
 
     /// Whether a scheduler must know which keys a file of `kind` holds.
     pub fn is_shuffled(&self, kind: Kind) -> bool {
-        let is_first = |other| self.dependencies(other).is_some_and(|those| those.first() == kind);
-        self.readers(kind).any(|spec| spec.input(kind) == Some(Input::Shuffle(kind)))
-            || self.kinds().any(is_first)
+        self.shuffle_reader(kind).is_some()
     }
 
-    /// Which tasks can write shuffle blocks of `kind` to a reader, where that is fewer than all. It is known only
-    /// if both shuffles pass between whole regions.
+    /// The stage that reads `kind` as a shuffle, if any does.
+    pub fn shuffle_reader(&self, kind: Kind) -> Option<&StageSpec> {
+        self.readers(kind).find(|spec| spec.input(kind) == Some(Input::Shuffle(kind)))
+    }
+
+    /// Which tasks can write shuffle blocks of `kind` to a reader, where that is fewer than all. It is known
+    /// if both this shuffle and the first pass go between whole regions, and for the readers that are groups.
     pub fn dependencies(&self, kind: Kind) -> Option<Dependencies> {
         let is_between_regions = |kind| {
             let is_whole = |spec: &StageSpec| spec.is_regional() && self.tasks_per_region(spec.stage) == 1;
             self.producer(kind).is_some_and(is_whole) && self.readers(kind).all(is_whole)
         };
-        kind.dependencies().filter(|those| is_between_regions(kind) && is_between_regions(those.first()))
+        let (is_reply, reader) = (kind.is_reply()?, self.shuffle_reader(kind)?);
+        let is_known =
+            reader.width == Width::Groups || is_between_regions(kind) && is_between_regions(Kind::FIRST_PASS);
+        let [writers, readers] = [self.producer(kind)?, reader].map(|spec| self.tasks_per_region(spec.stage));
+        let [sending, receiving] = if is_reply { [readers, writers] } else { [writers, readers] };
+        is_known.then_some(Dependencies { is_reply, sending, receiving, parts: self.parts() })
     }
 }

@@ -137,6 +137,9 @@ pub enum Width {
     /// [`Layout::parts`](crate::Layout::parts) tasks for each segment, which share its work. The index of one is
     /// `segment * parts + part`, and is also the key of its shuffle blocks and its name as a sender.
     Parts,
+    /// [`Layout::groups`](crate::Layout::groups) tasks for each segment, where that is more than one. Each deals with the messages that some parts of
+    /// their *receiver* began with. The index of one is `segment * groups + group`.
+    Groups,
 }
 
 /// Which files of a kind a task reads. A producer that wrote no such file contributes nothing.
@@ -146,7 +149,7 @@ pub enum Input {
     Own(Kind),
     /// All the files of the task's region. The task runs best where they are.
     Region(Kind),
-    /// For a segment's task, the files of all its parts.
+    /// The files of the tasks that this one's work was divided among: a segment's parts or groups, or a group's parts.
     Parts(Kind),
     /// Every file of the kind, once its whole stage has run.
     Every(Kind),
@@ -214,10 +217,10 @@ impl StageSpec {
 
     /// Whether each task works on one region, or on a part of one.
     pub fn is_regional(&self) -> bool {
-        matches!(self.width, Width::Regions | Width::Segments | Width::Parts)
+        matches!(self.width, Width::Regions | Width::Segments | Width::Parts | Width::Groups)
     }
 
-    /// Whether each task works on a region or a segment, and is not one of several parts.
+    /// Whether each task works on a region or a segment, and is not one of several parts or groups.
     pub fn is_undivided(&self) -> bool {
         matches!(self.width, Width::Regions | Width::Segments)
     }
@@ -228,7 +231,7 @@ impl StageSpec {
 pub struct TaskId {
     /// The stage that it belongs to.
     pub stage: Stage,
-    /// Its shard, bucket, region, segment or part: see [`Width`].
+    /// Its shard, bucket, region, segment, part or group: see [`Width`].
     pub index: u32,
 }
 

@@ -134,7 +134,7 @@ pub struct Ranks(#[serde(with = "raw")] pub Vec<u8>);
 
 /// What `sketch` or `send` sent, for the region's `refine` or `finish`, under the same keys as it was sent.
 pub const SENT: Channel<Outgoing> = Channel::new(Kind::Sent);
-/// The same from `refine`, with the [`Refinements::errors`] that it told, keyed by the receiving task.
+/// The same from `refine`, with the [`Refinements::errors`] that it told, keyed by the task of `measure`.
 pub const REFINED: Channel<(Outgoing, Code)> = Channel::new(Kind::Refined);
 /// The same from `complete`, without the grids.
 pub const COMPLETED: Channel<Outgoing> = Channel::new(Kind::Completed);
@@ -167,8 +167,8 @@ pub struct ExpectedDistances {
     pub distances: Vec<f32>,
 }
 
-/// From `match` back to `refine`, keyed by the segment that sent the sketches. It is stored on two hosts, so that
-/// a `match` that is redone searches only for the survivors.
+/// From `match` back to `refine`, keyed by the segment that sent the sketches and by the part's group, as that task is numbered.
+/// It is stored on two hosts, so that a `match` that is redone searches only for the survivors.
 pub const SURVIVORS: Channel<Survivors> = Channel::new(Kind::Survivors);
 
 /// Flags: whether each sketch may be near enough to some point of the receiver.
@@ -229,7 +229,7 @@ pub struct RemotePoint {
     pub is_wanted: bool,
 }
 
-/// The second pass, from `refine` to `measure`, keyed by receiver.
+/// The second pass, from `refine` to the `measure` of the same group, keyed by that task.
 pub const REFINEMENTS: Channel<Refinements> = Channel::new(Kind::Refinements);
 
 /// More bits of the surviving sketches.
@@ -268,6 +268,8 @@ pub const REVERSE_BOUNDS: Channel<ReverseBounds> = Channel::new(Kind::ReverseBou
 pub struct ReverseBounds {
     /// The segment that sent them.
     pub sender: u32,
+    /// The group that measured them.
+    pub group: u32,
     /// For each match, the local point's position, and the sketch's place among the survivors of its [`Estimates`].
     #[serde(with = "raw")]
     pub pairs: Vec<[u32; 2]>,
@@ -279,11 +281,11 @@ pub struct ReverseBounds {
 /// From `shrink` to `complete`, keyed by the segment that sent the sketches.
 pub const REQUESTS: Channel<Requests> = Channel::new(Kind::Requests);
 
-/// Sorted numbers: the places, among the survivors of one [`Estimates`], of the points that a segment may still list.
-#[derive(Serialize, Deserialize)]
-pub struct Requests(#[serde(with = "raw")] pub Vec<u8>);
+/// The points that a segment may still list. Each entry has a group, and sorted numbers: their places among the survivors of its [`Estimates`].
+#[derive(Default, Serialize, Deserialize)]
+pub struct Requests(pub Vec<(u32, Code)>);
 
-/// From `shrink` to the same segment's `complete`, keyed by the receiving task.
+/// From `shrink` to the same segment's `complete`, keyed by the task of `measure`.
 pub const SHRUNK: Channel<Shrunk> = Channel::new(Kind::Shrunk);
 
 /// The survivors of one [`Estimates`], and what their sender has made of it.
@@ -302,7 +304,7 @@ pub struct Shrunk {
     pub are_judged: Vec<u8>,
 }
 
-/// The last pass, from `complete` to `answer`, keyed by receiver.
+/// The last pass, from `complete` to `answer`, keyed by receiver. It is about the survivors of all that one's groups, end to end.
 pub const DETAILS: Channel<Details> = Channel::new(Kind::Details);
 
 /// The rest of the points that still matter.
