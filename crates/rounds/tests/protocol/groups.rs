@@ -64,9 +64,9 @@ fn a_sender_that_spans_groups_keeps_its_ties_and_duplicates() {
 
 #[test]
 fn a_sender_that_spans_groups_may_hold_a_group_that_everyone_lists() {
-    let mut points = Shape::Noise.points(&mut Random(5), 60_000, 16);
+    let mut points = Shape::Noise.points(&mut Random(5), 90_000, 16);
     points.coords[..4000 * 16].iter_mut().for_each(|x| *x *= 1e-3);
-    let job = run_by(Exchange::Sketch, &points, 2, 9);
+    let job = run_by(Exchange::Sketch, &points, 2, 8);
     assert_eq!((job.digest(), groups_in_one_request(&job)), (run(&points, 1).digest(), 2));
 }
 

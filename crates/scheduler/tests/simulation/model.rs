@@ -9,7 +9,7 @@ use std::hash::{DefaultHasher, Hash, Hasher};
 use kestrel_scheduler::protocol::Assignment;
 use kestrel_task::{
     Class, Dependencies, Exchange, FileId, Forecast, Graph, Input, JobSpec, Kind, PlanSummary, Revision,
-    Stage, TaskId, TaskOutput, Width,
+    Stage, StageSpec, TaskId, TaskOutput, Width,
 };
 
 use crate::light;
@@ -353,7 +353,10 @@ impl Model {
             Class::Control if id.kind == Kind::Plan => 1 << 20,
             Class::Control => 1000,
             Class::Input => share,
-            _ if self.has_real_sizes => (share as f64 * self.parted_size(id.kind)) as u64,
+            _ if self.has_real_sizes => {
+                let task = TaskId { stage: self.graph.producer(id.kind).unwrap().stage, index: id.index };
+                (share as f64 * self.parted_size(id.kind) * self.group_size(task)) as u64
+            }
             _ if matches!(id.kind, Kind::IdCollisions | Kind::WholeIds) => share / 1000,
             _ => share / 4,
         };
@@ -413,7 +416,8 @@ impl Model {
     /// The share of a region's work that a task of this stage is.
     fn parted_share(&self, stage: Stage, region: u32) -> f64 {
         let spec = self.graph.spec(stage);
-        let light = self.graph.stages().iter().filter(|spec| spec.is_undivided() && spec.round > 2).count();
+        let is_light = |spec: &&StageSpec| spec.is_regional() && spec.width != Width::Parts && spec.round > 2;
+        let light = self.graph.stages().iter().filter(is_light).count();
         let skew = if Self::is_late(region) { self.home_skew } else { -self.home_skew };
         let share = match (spec.round, spec.width) {
             (1, Width::Parts) => 0.35 + skew,
@@ -426,11 +430,35 @@ impl Model {
     }
 
     fn may_write_to(&self, writer: u32, those: Dependencies) -> Vec<u32> {
-        let blocks = self
-            .files(Kind::FIRST_PASS)
-            .flat_map(|(id, file)| file.keys.iter().map(move |&part| those.ends(id.index, part)));
-        let readers = blocks.filter(|ends| ends[0] == writer).map(|ends| ends[1]);
-        Vec::from_iter(std::collections::BTreeSet::from_iter(readers))
+        let blocks = match those.is_reply {
+            true => Vec::from_iter(self.files(Kind::FIRST_PASS).flat_map(|(id, file)| {
+                let parts = those.parts(writer).filter(|part| file.keys.binary_search(part).is_ok());
+                parts.map(|part| (id.index, part))
+            })),
+            false => {
+                let sender = those.sender(writer);
+                Vec::from_iter(self.first_pass_of(sender).iter().map(|&part| (sender, part)))
+            }
+        };
+        let ends = blocks.into_iter().map(|(sender, part)| those.ends(sender, part));
+        let mut readers = Vec::from_iter(ends.filter(|ends| ends[0] == writer).map(|ends| ends[1]));
+        readers.dedup();
+        readers
+    }
+
+    fn first_pass_of(&self, sender: u32) -> &[u32] {
+        self.truth.get(&FileId { kind: Kind::FIRST_PASS, index: sender }).map_or(&[], |file| &file.keys)
+    }
+
+    /// A task's size, where its stage's mean is 1. A region's `refine` falls to those of the groups that it wrote to.
+    fn group_size(&self, task: TaskId) -> f64 {
+        let layout = self.graph.layout();
+        if task.stage != Stage::Refine || layout.groups() == 1 {
+            return 1.0;
+        }
+        let parts = self.first_pass_of(task.index / layout.groups());
+        let own = parts.iter().filter(|&&part| layout.group_of(part) == task.index % layout.groups());
+        f64::from(layout.groups()) * own.count() as f64 / parts.len().max(1) as f64
     }
 
     pub fn results(&self) -> impl Iterator<Item = (&FileId, &Output)> {
@@ -487,6 +515,7 @@ impl Model {
                     * if is_shortened { 1.0 / 3.0 } else { 1.0 }
                     * shuffle.map(|input| self.shuffle_size(input.kind(), task.index)).product::<f64>()
                     * self.parted_share(task.stage, region)
+                    * self.group_size(task)
                     * self.surprises.get(&region).unwrap_or(&1.0)
             }
             (1, Width::Regions) if wanted.iter().any(|kind| kind.class() == Class::Result) => {
