@@ -11,10 +11,10 @@ from pathlib import Path
 
 from .campaign import can_make_sandboxes, judge, run_campaign
 from .client import Client
+from .groups import FIRST_GROUPED_SEED
 from .history import History
 from .plant import BUGS, RUNS, is_caught
 from .points import Points
-from .queries import FIRST_QUERIED_SEED
 from .run import PATIENCE_SECONDS, run_against, run_in_sandbox
 from .schedule import FIRST_STAGED_SEED
 
@@ -31,7 +31,7 @@ def seed_ranges(text: str) -> list[int]:
 def campaign(args: argparse.Namespace) -> bool:
     if not can_make_sandboxes():
         sys.exit("The fault runs need root, for namespaces and loop devices.")
-    fresh = map(secrets.randbelow, itertools.repeat(FIRST_QUERIED_SEED + FIRST_STAGED_SEED))
+    fresh = map(secrets.randbelow, itertools.repeat(FIRST_GROUPED_SEED + FIRST_STAGED_SEED))
     seeds = iter(args.seeds) if args.seeds else fresh
     seconds = 60 * (args.minutes or (float("inf") if args.seeds else 5))
     return run_campaign(seeds, seconds, args.parallel, args.kestrel, args.out, args.keep)

@@ -198,7 +198,8 @@ class Client:
 
 def traits(report: dict) -> list[str]:
     """What a job went through, by its own account. This is only counted, to show what the runs covered."""
-    exchange = report["plan"]["chosen"]["exchange"]
+    chosen = report["plan"]["chosen"]
+    exchange = chosen["exchange"]
     if "queries" in report:
         return ["queries", *["queries, tasks redone"] * bool(report["tasks_redone"])]
     has_open_points = report["kinds"].get("answers", {}).get("written_bytes")
@@ -206,6 +207,11 @@ def traits(report: dict) -> list[str]:
         return []
     is_shared = report["plan"]["chosen"]["parts"] > 1 and report["kinds"]["index"]["copied_bytes"] > 0
     found = [f"{exchange} exchange", *["regions shared"] * is_shared]
+    found += ["groups"] * any(
+        span["task"]["stage"] == "measure" and span["task"]["index"] >= chosen["regions"] * chosen["segments"]
+        for span in report["timeline"]
+    )
+    found += ["exact answers"] * chosen.get("has_exact_answers", False)
     found += ["scouts"] * any(span["task"]["stage"].startswith("scout-") for span in report["timeline"])
     found += ["a hand-over"] * any("handed over" in fault["what"] for fault in report["faults"])
     if any(fault["what"] == "resumed the job" for fault in report["faults"]):

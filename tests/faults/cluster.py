@@ -67,6 +67,7 @@ class Cluster:
         settings: dict,
         racked=False,
         host_count: int | None = None,
+        nodes_per_host: int = 1,
     ):
         count = host_count or rng.choice([2 * RACKS] if racked else [5, 6, 7] if large else [3, 4, 4])
         self.hosts = [Host(number) for number in range(count)]
@@ -81,7 +82,7 @@ class Cluster:
         rng.choice([0, 1])  # Once chose a setting. Without it, every seed would make another run than it did.
         self.environment = {
             **os.environ,
-            "KESTREL_CLUSTER": str(self._write_config(SETTINGS | settings, 2 if wide else 1)),
+            "KESTREL_CLUSTER": str(self._write_config(SETTINGS | settings, 2 if wide else nodes_per_host)),
             "KESTREL_FAILPOINTS": str(self.failpoints.folder),
             "XDG_STATE_HOME": str(SCRATCH / "state"),
         }

@@ -14,6 +14,7 @@ from random import Random
 from . import actions
 from .actions import ACTIONS, Victim
 from .cluster import ETCD, LEASE_SECONDS, NODE, RAY_HEAD, RECOVERY_SECONDS, Cluster, Stuck, ails
+from .groups import DRAFT_POINTS
 from .history import Op
 from .machines import Host
 from .operations import Operations
@@ -180,7 +181,7 @@ class Nemesis:
             aimed_at = (
                 name for names in (*PHASES.values(), *AIMS.values(), *PACED_AIMS.values()) for name in names
             )
-            for name in sorted({"store.read", *STAGE_POINTS, *SCOUTING, *aimed_at}):
+            for name in sorted({"store.read", *STAGE_POINTS, *DRAFT_POINTS, *SCOUTING, *aimed_at}):
                 locks.enter_context(self._failpoint_locks[name])
             with self.having(self.cluster.hosts):
                 yield

@@ -5,7 +5,7 @@ from collections.abc import Callable
 from pathlib import Path
 from random import Random
 
-from . import interruptions, queries, reshaping, schedule, successions
+from . import groups, interruptions, queries, reshaping, schedule, successions
 from .client import Client
 from .cluster import IMPATIENT_WITH_DISKS, LEASE_SECONDS, Cluster, Stuck
 from .history import History
@@ -21,6 +21,8 @@ PART_SECONDS = 0.3
 
 def family_of(seed: int) -> tuple[Callable[[int, float], schedule.Schedule], type[Nemesis]]:
     """What draws the seed's faults, and what carries them out."""
+    if groups.is_grouped(seed):
+        return groups.draw, Nemesis
     if queries.is_queried(seed):
         return queries.draw, Nemesis
     if successions.has_successions(seed):
@@ -32,7 +34,10 @@ def family_of(seed: int) -> tuple[Callable[[int, float], schedule.Schedule], typ
     return schedule.draw, Nemesis
 
 
-def make_cluster(seed: int, kestrel: Path, logs: Path, rng: Random) -> Cluster:
+def make_cluster(seed: int, kestrel: Path, logs: Path, rng: Random, is_drafted: bool = False) -> Cluster:
+    if is_drafted:
+        size = {"host_count": groups.DRAFTING_HOSTS, "nodes_per_host": groups.DRAFTING_NODES_PER_HOST}
+        return Cluster(kestrel, logs, rng, wide=False, large=False, settings={}, **size)
     if reshaping.is_reshaped(seed):
         return Cluster(
             kestrel,
@@ -53,7 +58,10 @@ def run_in_sandbox(seed: int, kestrel: Path, folder: Path) -> None:
     draw, make_nemesis = family_of(seed)
     plan, rng = draw(seed, LEASE_SECONDS), Random(seed)
     data_seed, make_workload = seed, Workload
-    if queries.is_queried(seed):
+    if groups.is_grouped(seed):
+        make_workload = groups.DraftWorkload if groups.is_drafted(seed) else groups.GroupWorkload
+        seed = groups.plain_seed(seed)
+    elif queries.is_queried(seed):
         seed, make_workload = queries.plain_seed(seed), queries.QueryWorkload
     points = Points(
         data_seed,
@@ -67,7 +75,7 @@ def run_in_sandbox(seed: int, kestrel: Path, folder: Path) -> None:
     history.note("setup", points=vars(points), one_at_a_time=plan.one_at_a_time, faults=faults)
 
     prepare_sandbox()
-    cluster = make_cluster(seed, kestrel, folder / "logs", rng)
+    cluster = make_cluster(seed, kestrel, folder / "logs", rng, groups.is_drafted(data_seed))
     workload = make_workload(
         Client("first", kestrel, cluster.environment, "d", points, history, PATIENCE_SECONDS), seed
     )
