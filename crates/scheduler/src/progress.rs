@@ -3,7 +3,7 @@
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, HashMap};
 
-use kestrel_task::{Stage, TaskId, Width};
+use kestrel_task::{Stage, StageSpec, TaskId, Width};
 use serde::Serialize;
 
 use crate::budget::Budget;
@@ -83,7 +83,7 @@ pub fn released(job: &Job) -> BTreeMap<String, bool> {
 }
 
 /// The sum over the job's phases of the time at which each one's last node ends. Each stage is a phase, since most
-/// regions write to most others; but the stages up to the last one of parts overlap, and are one.
+/// regions write to most others; but the stages up to the last one of parts or groups overlap, and are one.
 pub fn seconds_left(job: &Job, regions: &Regions, budget: &Budget) -> Option<f64> {
     job.plan()?;
     // Of the attempts on one node, only the oldest has had the core.
@@ -97,8 +97,8 @@ pub fn seconds_left(job: &Job, regions: &Regions, budget: &Budget) -> Option<f64
     let scale =
         if !job.times.is_measured() && taken > due { (1.0 + OVERRUN_SHARE) * taken / due } else { 1.0 };
 
-    let last_parts =
-        job.graph.stages().iter().rfind(|spec| spec.width == Width::Parts).map(|spec| spec.stage);
+    let is_divided = |spec: &&StageSpec| matches!(spec.width, Width::Parts | Width::Groups);
+    let last_parts = job.graph.stages().iter().rfind(is_divided).map(|spec| spec.stage);
     let overlaps =
         |need: &Need| job.is_divided() && need.region.is_some() && Some(need.task.stage) <= last_parts;
     let workers = job.nodes.ids().filter(|node| job.nodes.can_work(*node)).count().max(1) as f64;
