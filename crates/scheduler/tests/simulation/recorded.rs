@@ -144,7 +144,7 @@ fn a_builder_whose_copy_is_overdue_keeps_its_own_region() {
     let scaling = Scaling { machines: Some(40), bytes: 0.3, has_true_forecast: true, ..Scaling::NONE };
     let model = Model::recorded(Record::new(&full_load(), scaling).unwrap());
     let run = |faults: &[Fault]| Scenario::of(Vec::new()).world(&model).run(faults).unwrap();
-    let start = Summary::of(&run(&[])).stages[&Stage::Refine].start;
+    let start = Summary::of(&run(&[])).stages[&Stage::Match].end;
     let mut faults = vec![Fault { trouble: Trouble::Destroy, node: 39, start, end: f64::INFINITY }];
     faults.extend((0..20).map(|node| Fault { trouble: Trouble::SlowDisk, node, start, end: start + 60.0 }));
     let report = run(&faults);
