@@ -3,7 +3,7 @@
 use std::collections::HashMap;
 use std::sync::Arc;
 
-use kestrel_task::{FileId, Graph, Input, Kind, Stage, TaskId};
+use kestrel_task::{FileId, Graph, Input, Kind, Stage, StageSpec, TaskId};
 
 use crate::availability::{Availability, ReadableHosts};
 use crate::protocol::{NodeId, Receipt};
@@ -219,6 +219,20 @@ impl Lineage {
     /// For each reader, the bytes of its shuffle blocks of `kind` so far. Readers past the end have none.
     pub fn shuffle_bytes(&self, kind: Kind) -> &[u64] {
         self.shuffle_bytes.get(&kind).map_or(&[], Vec::as_slice)
+    }
+
+    /// For each of a stage's groups, about how many bytes of the first pass its own shuffle follows. Many of `refine` have none.
+    pub fn first_pass_bytes(&self, groups: &StageSpec) -> Vec<u64> {
+        let mut totals = vec![0; self.graph.tasks(groups.stage) as usize];
+        let those = groups.idle_without.and_then(|kind| self.graph.dependencies(kind));
+        let those = those.expect("groups read a shuffle that follows the first pass");
+        for (part, bytes) in (0..).zip(self.shuffle_bytes(Kind::FIRST_PASS)) {
+            let senders = self.inbox(Kind::FIRST_PASS, part);
+            for &sender in senders {
+                totals[those.ends(sender, part)[1] as usize] += bytes / senders.len() as u64;
+            }
+        }
+        totals
     }
 
     /// The parts that a sender wrote to in the first pass, ascending. `None` until it has run.

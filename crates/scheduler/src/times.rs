@@ -193,11 +193,7 @@ impl TimeModel {
         }
         let Some(region) = need.region.map(|region| region as usize) else { return };
         stage.by_region[region].add(seconds, size);
-        // A region's groups are sized alike, though some are idle and the others have their work.
-        let spec = self.graph.spec(need.task.stage);
-        if spec.width != Width::Groups {
-            self.families[family(spec)].add(seconds, size);
-        }
+        self.families[family(self.graph.spec(need.task.stage))].add(seconds, size);
         let mut against_peers = Timed::default();
         for stage in &self.stages {
             let own = stage.by_region[region];
