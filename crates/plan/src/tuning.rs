@@ -228,6 +228,12 @@ pub const SPARE_NODE_WORKERS_MIN: u32 = 32;
 pub const ADVISED_SAVING_MIN: f64 = 0.1;
 /// Bytes are spent on speed only up to this share of the limit. The rest is for spare copies and lost hosts.
 pub const DIRECT_LIMIT_SHARE: f64 = 0.725;
+/// From so many regions on, a barrier waits long enough for its slowest task to be worth exact answers (`journal/designs/groups.md`). Chosen.
+pub const EXACT_ANSWERS_REGIONS_MIN: u32 = 32;
+/// Exact answers take this many times the bytes of rounded ones. Measured on `ledger`.
+pub const EXACT_ANSWERS_GROWTH: f64 = 1.7;
+/// The replication that must then still be free, beyond the room for lost hosts. Scouts make better use of that much.
+pub const EXACT_ANSWERS_SPARE: f64 = 0.15;
 /// To keep room for a rack, or to what earlier runs have left of its limit, a job may take this many times as long, or
 /// so many seconds longer if that is more. Chosen, so that a nightly job still ends in its night.
 pub const THRIFT_SLOWDOWN_MAX: f64 = 3.0;

@@ -277,11 +277,16 @@ pub struct Layout {
     /// How regions complete each other's lists.
     #[serde(default)]
     pub exchange: Exchange,
+    /// Whether the sketch exchange answers with exact distances, as the direct one does. Then no tie must be asked about,
+    /// and the job has no `merge` or `resolve`.
+    #[serde(default)]
+    pub has_exact_answers: bool,
 }
 
 impl Layout {
     /// What a job has until it is planned.
-    pub const UNPLANNED: Self = Self { regions: 0, segments: 1, parts: 1, exchange: Exchange::Sketch };
+    pub const UNPLANNED: Self =
+        Self { regions: 0, segments: 1, parts: 1, exchange: Exchange::Sketch, has_exact_answers: false };
 
     /// Whether a region's search is more than one task.
     pub fn is_divided(self) -> bool {

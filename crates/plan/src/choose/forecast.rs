@@ -22,6 +22,7 @@ use crate::tuning::prices::*;
 use crate::tuning::*;
 
 /// A forecast, with what the planner and the scheduler need beside it.
+#[derive(Clone)]
 pub struct Outlook {
     pub forecast: Forecast,
     /// For each region.
@@ -164,7 +165,13 @@ impl Totals<'_> {
         };
         let segments =
             spec.segments.or_else(|| (1..segments_max(spec)).find(fits)).unwrap_or(segments_max(spec));
-        Layout { regions: self.loads.len() as u32, segments, parts: self.parts(exchange, segments), exchange }
+        Layout {
+            regions: self.loads.len() as u32,
+            segments,
+            parts: self.parts(exchange, segments),
+            exchange,
+            has_exact_answers: false,
+        }
     }
 
     /// Leaves without support the regions whose reverse matches would not fit memory, as when a whole cloud lists one dense group.

@@ -10,7 +10,7 @@
 
 use kestrel_partition::Plan;
 use kestrel_search::Cancelled;
-use kestrel_task::{Exchange, Forecast, JobSpec, PlanSummary, Result, TaskError};
+use kestrel_task::{Exchange, Forecast, JobSpec, Kind, PlanSummary, Result, TaskError};
 use libm::{log, pow};
 
 use super::disk::disk;
@@ -168,6 +168,7 @@ fn choose_under_limit(
     }
     let advice = planner.advice(job, &planner.tried[chosen].outlook.forecast);
     let Trial { mut plan, homes, outlook, .. } = planner.tried.swap_remove(chosen);
+    let outlook = with_exact_answers(job, &outlook).unwrap_or(outlook);
     plan.cuts = cut_regions(density, &plan, &homes, outlook.forecast.layout.segments);
     plan.without_support.clone_from(&outlook.without_support);
     let mut alternatives = vec![outlook.forecast.clone()];
@@ -189,6 +190,18 @@ fn choose_under_limit(
         quantities: outlook.quantities,
     };
     Ok(((plan, summary), has_room))
+}
+
+/// The same plan with exact distances in its answers, if it is so large that a barrier is dear, and the limit has room to spare.
+fn with_exact_answers(spec: &JobSpec, rounded: &Outlook) -> Option<Outlook> {
+    let layout = rounded.forecast.layout;
+    (layout.regions >= EXACT_ANSWERS_REGIONS_MIN && layout.groups() > 1).then_some(())?;
+    let mut exact = rounded.clone();
+    exact.forecast.layout.has_exact_answers = true;
+    exact.kind_bytes.retain(|kind, _| ![Kind::Ties, Kind::TieBreaks].contains(kind));
+    *exact.kind_bytes.get_mut(&Kind::Answers)? *= EXACT_ANSWERS_GROWTH;
+    exact.forecast.replication = exact.kind_bytes.values().sum::<f64>() / spec.input_bytes().max(1) as f64;
+    (excess(spec, &exact, 1.0) + EXACT_ANSWERS_SPARE <= 0.0).then_some(exact)
 }
 
 impl Planner<'_> {

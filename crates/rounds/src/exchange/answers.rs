@@ -36,7 +36,9 @@ impl Precision {
     /// That of the segment's job. With one region nothing is told, and every distance is exact.
     pub fn of(Segment { context, layout, .. }: Segment) -> Self {
         match layout.exchange {
-            Exchange::Sketch if layout.regions > 1 => Self::Rounded(context.spec.metric),
+            Exchange::Sketch if layout.regions > 1 && !layout.has_exact_answers => {
+                Self::Rounded(context.spec.metric)
+            }
             _ => Self::Exact,
         }
     }
@@ -217,9 +219,9 @@ fn name_copies(block: &Block, matches: Vec<ExactPair>) -> RemoteNeighbours {
 
 /// The pairs that a segment was told of, and those that its own region found for remote points, in one form.
 pub fn gather(segment: Segment) -> Result<[Vec<RemoteNeighbours>; 2]> {
-    let (files, precision) = (segment.context.files, Precision::of(segment));
+    let (files, layout) = (segment.context.files, segment.layout);
     let (last_pass, parts) =
-        if precision == Precision::Exact { (SENT, segment.layout.parts) } else { (COMPLETED, 1) };
+        if layout.exchange == Exchange::Direct { (SENT, layout.parts) } else { (COMPLETED, 1) };
     let decode = |(task, answers): (u32, Answers)| {
         let sent = last_pass.read_one(files, task)?;
         let known = RECEIVED_IDS.read_one(files, task)?.unwrap_or_default();

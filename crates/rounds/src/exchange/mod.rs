@@ -18,7 +18,8 @@
 //! ```
 //!
 //! That is the *sketch* exchange. Where bytes are plentiful the *direct* one does it in one pass: `send` sends the same
-//! points whole, and `join` searches and answers.
+//! points whole, and `join` searches and answers. A large job with a little room keeps the sketches, but has `answer` tell exact
+//! distances, and so needs no pass for ties. In regions of many parts, the second pass runs in [groups](kestrel_task::Layout::groups).
 //!
 //! | File | Holds |
 //! |---|---|

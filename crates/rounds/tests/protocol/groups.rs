@@ -4,13 +4,14 @@ use std::collections::BTreeSet;
 
 use kestrel_search::Points;
 use kestrel_task::messages::Requests;
-use kestrel_task::{Exchange, Kind, Stage};
+use kestrel_task::{Exchange, JobSpec, Kind, Scoring, Stage};
 use rayon::prelude::*;
 
-use crate::job::{Job, decode};
+use crate::job::{Job, deal, decode, spec};
 use crate::scouts::assert_leads_change_nothing;
 use crate::shapes::{Random, SHAPES, Shape};
-use crate::{DIM, cloud_with_bot, redo_every_task, run, run_by, run_in_segments};
+use crate::ties::lattice;
+use crate::{DIM, SHARDS, cloud_with_bot, redo_every_task, run, run_by, run_in_segments};
 
 /// Every message of the second pass is one that a scheduler would have waited for.
 fn assert_only_awaited_tasks_write(job: &Job) {
@@ -77,6 +78,29 @@ fn a_group_that_is_redone_or_scouted_writes_the_same_bytes() {
     assert_eq!(groups.len(), 3);
     redo_every_task(&job);
     assert_leads_change_nothing(&mut job, "three groups");
+}
+
+/// Lattices with copies, whose lists end in ties, and one whose distances differ only beyond a float32.
+#[test]
+fn a_large_job_with_room_answers_exactly_and_asks_about_no_tie() {
+    [(1, 0.0), (2, 0.0), (3, 1e-4), (4, 0.0)].into_par_iter().for_each(|(dim, faint)| {
+        let random = &mut Random(dim as u64);
+        let (flat, mut points) = (lattice(random, dim, 3), Points::with_capacity(dim + 1, 0));
+        for (row, &id) in flat.ids.iter().enumerate() {
+            points.push(id, &[flat.vector(row), &[random.below(8) as f32 * faint]].concat());
+        }
+        let run_under = |limit| {
+            let (segments, parts, scores) = (Some(1), Some(8), Some(Scoring::Combined));
+            let spec = JobSpec { max_replication: Some(limit), segments, parts, scores, ..spec(5, Some(32)) };
+            Job::run(deal(&points, SHARDS), spec)
+        };
+        let [rounded, exact] = [1.0, 1000.0].map(run_under);
+        assert!(rounded.bytes(Kind::TieBreaks) > 0 && exact.graph.get(Stage::Merge).is_none());
+        assert_eq!(exact.digest(), run(&points, 1).digest(), "{dim} dimensions");
+        assert!(exact.files(Kind::FinishScores).count() > 0);
+        assert!(exact.files(Kind::FinishScores).eq(rounded.files(Kind::FinishScores)));
+        redo_every_task(&exact);
+    });
 }
 
 #[test]

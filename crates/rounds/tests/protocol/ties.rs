@@ -9,7 +9,7 @@ use crate::{DIM, cloud_with_bot, run, run_in_segments};
 
 /// Points of a lattice, some of them repeated, with shuffled ids. In one dimension a sketch's error lies along every
 /// distance, so no bound has slack to hide behind. The step is no power of two, so sketches are not exact.
-fn lattice(random: &mut Random, dim: usize, repeats_max: usize) -> Points {
+pub fn lattice(random: &mut Random, dim: usize, repeats_max: usize) -> Points {
     let (side, mut points) = (1500f64.powf(1.0 / dim as f64) as usize, Points::with_capacity(dim, 0));
     let step = [3.0, 7.0, 11.0][random.below(3)];
     for corner in 0..side.pow(dim as u32) {

@@ -597,6 +597,7 @@ impl Model {
                     regions: self.regions,
                     segments: self.segments,
                     parts: self.parts,
+                    has_exact_answers: false,
                 },
                 replication: if self.has_real_sizes { PARTED_REPLICATION } else { 1.0 },
                 seconds: 10.0,

@@ -52,7 +52,8 @@ pub fn loss_at(report: &Report, stage: Stage, region: u32) -> Fault {
         // Its groups begin at many times. The last of `refine` do so as `match` ends.
         let owner = loss_at(report, Stage::Sketch, region);
         let matched = done(report, Stage::Match).map(|span| span.end).fold(0.0, f64::max);
-        let own = done(report, stage).filter(|span| stage == Stage::Measure && number(&span.node) == owner.node);
+        let own =
+            done(report, stage).filter(|span| stage == Stage::Measure && number(&span.node) == owner.node);
         return Fault { start: own.map(|span| span.start).fold(matched, f64::max), ..owner };
     }
     let span = done(report, stage).find(|span| span.task.index == region).unwrap();

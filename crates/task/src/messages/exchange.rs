@@ -328,7 +328,7 @@ pub struct Details {
 
 /// The ids in each of a segment's [`Details`], from `complete` to its own `answer`, under the same keys.
 pub const SENT_IDS: Channel<Ids> = Channel::new(Kind::SentIds);
-/// The same ids as their receiver got them, from `answer` to its own `merge`, keyed by sender.
+/// The same ids as their receiver got them, from `answer` to its own `merge` or `finish`, keyed by sender.
 pub const RECEIVED_IDS: Channel<Ids> = Channel::new(Kind::ReceivedIds);
 
 /// Ids that two segments both know, and so can name by their places here.
@@ -342,7 +342,7 @@ pub const ANSWERS: Channel<Answers> = Channel::new(Kind::Answers);
 #[derive(Serialize, Deserialize)]
 pub struct Answers {
     /// An adaptive code: how many each point found, and their distances, farthest first.
-    /// `join` tells the bits of their exact squares, and `answer` only those of the float32 that the output needs.
+    /// `join` tells the bits of their exact squares. `answer` tells only those of the float32 that the output needs, unless the plan has room for all.
     #[serde(with = "raw")]
     pub distances: Vec<u8>,
     /// For each neighbour, which of the distinct ones it is, from `kestrel_codec::write_uses`.
