@@ -9,7 +9,7 @@ Both aims were missed. The prototype's gain came from testing each pair once for
 ## How it works
 
 Each group guesses its members' radii from its own bytes, meets itself, and then meets the others in four rounds, nearest first. Two groups that both want neighbours meet once.
-A candidate is measured in float32, and a member keeps its k least as 64-bit keys, in the very row that will hold its list. Near ties go to a small spill. The contract ranks what is left.
+A candidate is measured in float32, and a member keeps its k least as 64-bit keys, in the room that will hold the lists. Near ties go to a small spill. The contract ranks what is left.
 
 | Choice | Reason |
 |---|---|
@@ -65,7 +65,7 @@ These are counts for each point of the dense region, so the machine's load does 
 | The first of 16 parts, with those groups | 1,430 | 224 | 382 | 74 |
 
 That part lies in a corner, and is about a fifth cheaper than the mean. So 16 parts make some 1.6 times the tests of one, and twice the projections.
-**One part for the search would take about 50 of the full load's 76 CPU seconds a machine, where 16 take about 65.** Those are estimates. But no scout could then help a heavy or a lost region, and the pace could not be measured.
+**One part for the search would take about 50 of the full load's 76 CPU seconds a machine, where 16 take about 65.** Those are estimates. [Measured later](home-in-parts.md), one part takes 0.85 of the time. But no scout could then help a heavy or a lost region, and the pace could not be measured.
 
 ## What we tried, and dropped
 
