@@ -66,6 +66,12 @@ struct Options {
     /// make the machines' speeds differ, with this standard deviation of their logarithms
     #[argh(option, from_str_fn(parse_factor))]
     speed_spread: Option<f64>,
+    /// make a copy of so many megabytes take one second of the core at each of its ends
+    #[argh(option, from_str_fn(parse_factor))]
+    tunnel: Option<f64>,
+    /// make the coordinator slow, with so many seconds between its steps
+    #[argh(option, from_str_fn(parse_factor))]
+    step: Option<f64>,
     /// draws the random moments and machines, and where shards lie
     #[argh(option, default = "0")]
     seed: u64,
@@ -125,6 +131,8 @@ fn replay(options: Options) -> Result<(), String> {
         rack_machines: options.rack.get(),
         has_shards_across_racks: options.shards_across_racks,
         speed_spread: options.speed_spread.unwrap_or(0.0),
+        tunnel_bytes_per_second: options.tunnel.map(|megabytes| 1e6 * megabytes),
+        step_seconds: options.step.unwrap_or(0.0),
         seed,
     };
     if options.lose_random > 0 {
