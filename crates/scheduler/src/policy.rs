@@ -188,6 +188,9 @@ pub const BUILDERS_MIN: usize = 3;
 /// Such a team costs this many times its region's input: the routed points for each builder, and the lists that they
 /// hand to the owner. Measured on `ledger`; see the same entry.
 pub const SMALL_TEAM_COPIES: f64 = 4.5;
+/// From this many on, builders also run the groups of `measure`, whose state costs as much as two more builders. Chosen, as
+/// where two more would save less time.
+pub const BUILDERS_FOR_GROUPS: usize = 7;
 
 // Late and hung attempts.
 

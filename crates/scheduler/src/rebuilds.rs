@@ -10,15 +10,15 @@
 use std::cmp::Reverse;
 use std::collections::BTreeSet;
 
-use kestrel_task::{FileId, Kind, Stage};
+use kestrel_task::{FileId, Input, Kind, Stage, StageSpec, Width};
 
 use crate::budget::{Budget, second_attempt_bytes};
 use crate::durability::FileCopy;
 use crate::job::Job;
 use crate::needs::Need;
-use crate::policy::{BUILDERS_MIN, DOUBT_SECONDS, HELPER_DRAG_MAX, SLACK_SECONDS};
+use crate::policy::{BUILDERS_FOR_GROUPS, BUILDERS_MIN, DOUBT_SECONDS, HELPER_DRAG_MAX, SLACK_SECONDS};
 use crate::protocol::NodeId;
-use crate::regions::{Regions, frees_others, needs_of, parts_of, state_inputs, state_written};
+use crate::regions::{Regions, Team, frees_others, needs_of, parts_of, state_inputs, state_written};
 use crate::replicas::Replicas;
 use crate::scouts::has_scouts;
 use crate::stealing::outlook;
@@ -36,6 +36,29 @@ pub fn builder_bytes(replicas: &Replicas, region: u32, node: NodeId) -> f64 {
     let own_index = reindexing(job, region).filter(|_| !has_index);
     files.retain(|id| id.kind != Kind::Index || own_index.is_none());
     replicas.lacking_bytes(&files, node) + own_index.map_or(0.0, |need| second_attempt_bytes(job, need))
+}
+
+/// The region's groups that take up what its parts have left, and so can run beside those.
+pub fn groups_of(job: &Job, region: u32) -> impl Iterator<Item = &Need> {
+    let follows_parts = |spec: &&StageSpec| {
+        spec.width == Width::Groups && spec.inputs.iter().any(|input| matches!(input, Input::Parts(_)))
+    };
+    let stages = job.graph.stages().iter().filter(follows_parts);
+    stages.flat_map(move |spec| job.needs.among(spec.stage, job.graph.tasks_of(spec.stage, region)))
+}
+
+/// Those that are left to builders, each with its own. A small team is short of bytes, and leaves them to the owner.
+pub fn dealt_groups<'a>(
+    job: &'a Job,
+    region: u32,
+    builders: &'a [NodeId],
+) -> impl Iterator<Item = (&'a Need, NodeId)> {
+    let groups = job.graph.layout().groups() as usize;
+    let dealt = (builders.len() >= BUILDERS_FOR_GROUPS).then(|| groups_of(job, region));
+    dealt
+        .into_iter()
+        .flatten()
+        .map(move |need| (need, builders[need.task.index as usize % groups % builders.len()]))
 }
 
 /// Gives builders to the regions that are about to be indexed again. Those that were lost together share the room, and the
@@ -85,7 +108,8 @@ pub fn recruit_builders(job: &Job, regions: &mut Regions, replicas: &Replicas, b
             draft.is_open = false;
             continue;
         };
-        let more = builder_bytes(replicas, draft.region, free[at]);
+        let groups = groups_of(job, draft.region).filter(|_| draft.builders.len() + 1 == BUILDERS_FOR_GROUPS);
+        let more = builder_bytes(replicas, draft.region, free[at]) + state_written(job, groups);
         if bytes + more > budget.room_for_teams() {
             // The job waits for the last of them, so the room is better left to scouts for all.
             if draft.builders.len() < BUILDERS_MIN {
@@ -107,14 +131,22 @@ pub fn recruit_builders(job: &Job, regions: &mut Regions, replicas: &Replicas, b
 /// Has the owner fetch what others have written of its region, in the order in which it needs that.
 ///
 /// A copy takes the owner's core too. So what can wait goes a few files at a time, and not while other regions wait for it.
-pub fn gather(replicas: &mut Replicas, region: u32, owner: NodeId, copies: &mut Vec<FileCopy>) {
+pub fn gather(
+    replicas: &mut Replicas,
+    (region, team): (u32, &Team),
+    owner: NodeId,
+    copies: &mut Vec<FileCopy>,
+) {
     let job = replicas.job;
-    let ready = Vec::from_iter(needs_of(job, region).filter(|need| need.is_ready));
+    let is_own =
+        |need: &&Need| dealt_groups(job, region, &team.builders).all(|(dealt, _)| dealt.task != need.task);
+    let own = Vec::from_iter(needs_of(job, region).filter(is_own));
+    let ready = Vec::from_iter(own.iter().copied().filter(|need| need.is_ready));
     replicas.fetch(&state_inputs(job, ready.iter().copied()), owner, false, copies);
     if ready.iter().any(|need| frees_others(job, need)) {
         return;
     }
-    for file in needs_of(job, region).flat_map(|need| state_inputs(job, [need])) {
+    for file in own.into_iter().flat_map(|need| state_inputs(job, [need])) {
         if !replicas.is_full(owner) {
             replicas.fetch(&[file], owner, false, copies);
         }

@@ -51,6 +51,9 @@ fn a_team_builds_one_index_side_by_side_and_shares_the_parts_while_the_owner_ske
     assert!(nodes(&search).len() >= 6 && nodes(&matches).len() >= 6);
     // With the spare copies of the radii, neither waits for the stage before it.
     assert!(sketch[0].start <= first_start(&search) && first_start(&matches) < sketch[0].end);
+    let of_region = |span: &&Span| model.graph.region(span.task) == Some(LOST);
+    let groups = Vec::from_iter(redone(&report, Stage::Measure, &loss).into_iter().filter(of_region));
+    assert!(nodes(&groups).len() == 4 && !nodes(&groups).contains(&number(&sketch[0].node)), "{groups:?}");
     assert!(redone(&report, Stage::Lighten, &loss).is_empty());
     assert_eq!((report.kinds[&Kind::Index].network_bytes, &report.digest), (0, &calm.digest));
 }
@@ -81,7 +84,7 @@ fn a_team_grows_with_the_room_under_the_limit_and_never_passes_it() {
     let least = PARTED_REPLICATION * (1.0 + 1.0 / 24.0);
     let size = |room: f64| {
         let model = connected(24, Some(least + room));
-        let loss = loss_at(&run(&model, &[]), Stage::Measure, LOST);
+        let loss = loss_at(&run(&model, &[]), Stage::Shrink, LOST);
         let report = run(&model, &[loss]);
         assert!(report.replication < least + room, "{} with {room}", report.replication);
         redone(&report, Stage::Index, &loss).len()
