@@ -18,7 +18,7 @@ pub fn has_scouts(job: &Job) -> bool {
 
 /// The task by which a helper can take this one's work, if there is any.
 pub fn helping_task(job: &Job, need: &Need) -> Option<Need> {
-    let Some(scout) = job.graph.scouts(need.task.stage).next() else {
+    let Some(scout) = job.graph.scouts(need.task.stage) else {
         return (job.graph.spec(need.task.stage).width == Width::Parts).then_some(*need);
     };
     let mut scout = need.optional(TaskId { stage: scout.stage, index: need.task.index });
@@ -38,11 +38,10 @@ pub fn has_light_copy(job: &Job, region: u32) -> bool {
     job.readable_holders(FileId { kind: Kind::LightCopy, index: region }).next().is_some()
 }
 
-/// The one file of leads that the part is to sift, if it has any.
+/// The file of leads that the part is to sift, if it has any.
 pub fn leads(job: &Job, part: &Need) -> Option<FileId> {
-    let kinds = job.graph.scouts(part.task.stage).flat_map(|spec| spec.outputs.iter().copied());
-    let mut files = kinds.map(|kind| FileId { kind, index: part.task.index });
-    files.find(|id| job.readable_holders(*id).next().is_some())
+    let id = FileId { kind: job.graph.scouts(part.task.stage)?.outputs[0], index: part.task.index };
+    job.readable_holders(id).next().map(|_| id)
 }
 
 /// The bytes of that file, which the owner has yet to fetch.

@@ -205,7 +205,7 @@ impl TimeModel {
     /// The number of the stage with whose tasks this one is timed. A scout does the work of the stage that it serves, so it
     /// is timed with that. The parts that only sift take the place that it leaves.
     fn group(&self, need: &Need) -> usize {
-        let scout = need.has_leads.then(|| self.graph.scouts(need.task.stage).next()).flatten();
+        let scout = need.has_leads.then(|| self.graph.scouts(need.task.stage)).flatten();
         scout.map_or(need.task.stage.served(), |spec| spec.stage) as usize
     }
 

@@ -12,10 +12,8 @@
 //! none, so it would not have survived, nor added to the tally of crowds, which is all that one sketch takes from another.
 
 use kestrel_codec::{read_flags, write_flags};
-use kestrel_task::messages::{
-    MATCH_LEADS, MATCHED, MatchLeads, REMATCH_LEADS, SUPPORT, SURVIVORS, Sealed, Support, Survivors,
-};
-use kestrel_task::{Channel, Result, TaskOutput};
+use kestrel_task::messages::{MATCH_LEADS, MATCHED, MatchLeads, SUPPORT, SURVIVORS, Support, Survivors};
+use kestrel_task::{Result, TaskOutput};
 
 use super::candidates::{Block, Pass};
 use super::incoming::{Incoming, Shortlists};
@@ -25,9 +23,6 @@ use super::support::{read_support, rewrite_support};
 use crate::Context;
 use crate::light::{seal, unseal};
 use crate::region::Segment;
-
-/// Either kind of leads.
-type LeadsChannel = Channel<Sealed<Vec<(u32, MatchLeads)>>>;
 
 /// The sketches of one sender that have survived.
 struct Kept {
@@ -73,10 +68,8 @@ pub fn match_sketches(context: Context) -> Result<TaskOutput> {
         let reply = (reply_key(reception.segment, sender), Survivors(write_flags(&flags)));
         (reply, (sender, sketches.store(reception.segment)))
     };
-    let mut sifted = [MATCH_LEADS, REMATCH_LEADS]
-        .into_iter()
-        .filter_map(|leads| sift(&reception, leads, store).transpose());
-    let kept = sifted.next().unwrap_or_else(|| search(&reception, !files.wants(SURVIVORS.kind), store))?;
+    let sifted = sift(&reception, store).transpose();
+    let kept = sifted.unwrap_or_else(|| search(&reception, !files.wants(SURVIVORS.kind), store))?;
     let (replies, kept): (Vec<_>, Vec<_>) = kept.into_iter().unzip();
     SURVIVORS.write(files, replies)?;
     MATCHED.write(files, kept)?;
@@ -88,8 +81,8 @@ fn reply_key(Segment { context, layout, .. }: Segment, sender: u32) -> u32 {
     sender * layout.groups() + layout.group_of(context.index)
 }
 
-/// The `ScoutMatch` stage, or `ScoutRematch` if the part `is_redone`.
-pub fn scout_match(context: Context, is_redone: bool) -> Result<TaskOutput> {
+/// The `ScoutMatch` stage.
+pub fn scout_match(context: Context) -> Result<TaskOutput> {
     let reception = Reception::load(Segment::of_part(context)?.0, Pass::Light)?;
     let pack = |Kept { sender, flags, mut sketches }| {
         let (counts, positions) = sketches.lanes.pop().expect("the region has one segment").pack();
@@ -99,8 +92,8 @@ pub fn scout_match(context: Context, is_redone: bool) -> Result<TaskOutput> {
             MatchLeads { sent: flags.len() as u32, are_kept: write_flags(&flags), runs, counts, positions },
         )
     };
-    let leads = seal(search(&reception, is_redone, pack)?, reception.checksum()?);
-    if is_redone { REMATCH_LEADS } else { MATCH_LEADS }.write(context.files, [(0, leads)])?;
+    let leads = seal(search(&reception, false, pack)?, reception.checksum()?);
+    MATCH_LEADS.write(context.files, [(0, leads)])?;
     Ok(TaskOutput::default())
 }
 
@@ -126,15 +119,11 @@ fn search<T: Send>(
     keep_survivors(reception, messages, &earlier, open, close)
 }
 
-/// The same from a scout's leads, without reading the sketches again. `None` if the task has no leads of this kind.
-fn sift<T: Send>(
-    reception: &Reception,
-    channel: LeadsChannel,
-    close: impl Fn(Kept) -> T + Sync,
-) -> Result<Option<Vec<T>>> {
+/// The same from a scout's leads, without reading the sketches again. `None` if the task has no leads.
+fn sift<T: Send>(reception: &Reception, close: impl Fn(Kept) -> T + Sync) -> Result<Option<Vec<T>>> {
     let Context { files, spec, .. } = reception.segment.context;
-    let Some(sealed) = channel.read_one(files, 0)? else { return Ok(None) };
-    let messages = unseal(sealed, reception.checksum()?).ok_or_else(|| channel.malformed())?;
+    let Some(sealed) = MATCH_LEADS.read_one(files, 0)? else { return Ok(None) };
+    let messages = unseal(sealed, reception.checksum()?).ok_or_else(|| MATCH_LEADS.malformed())?;
     let kept = messages.iter().map(|(sender, leads)| (*sender, leads.sent as usize, leads.are_kept.clone()));
     let (kept, index) = (Selections(kept.collect()), reception.segment.index()?);
     let unpack = |sender, rule, leads: &MatchLeads| {
@@ -144,7 +133,7 @@ fn sift<T: Send>(
         (sketches.points.len() == count).then(|| Incoming { lanes: vec![shortlists], ..sketches })
     };
     let open =
-        |sender, rule, leads: &MatchLeads| unpack(sender, rule, leads).ok_or_else(|| channel.malformed());
+        |sender, rule, leads: &MatchLeads| unpack(sender, rule, leads).ok_or_else(|| MATCH_LEADS.malformed());
     keep_survivors(reception, messages, &kept, open, close).map(Some)
 }
 

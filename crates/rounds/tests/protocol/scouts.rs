@@ -13,11 +13,8 @@ use crate::job::{File, Job, deal, decode, spec};
 use crate::shapes::{Random, SHAPES, Shape};
 use crate::{SHARDS, cloud_with_bot, run_by};
 
-const SCOUTS: [(Stage, Kind); 3] = [
-    (Stage::ScoutSearch, Kind::SearchLeads),
-    (Stage::ScoutMatch, Kind::MatchLeads),
-    (Stage::ScoutRematch, Kind::RematchLeads),
-];
+const SCOUTS: [(Stage, Kind); 2] =
+    [(Stage::ScoutSearch, Kind::SearchLeads), (Stage::ScoutMatch, Kind::MatchLeads)];
 
 /// Sends every kind of scout for every part of a job that has run, and redoes each part from those leads alone.
 /// The copies and the leads are left on the job's disk.
@@ -128,7 +125,6 @@ fn leads_are_few_and_marks_rare_at_any_density_and_in_any_dimension() {
         read_numbers(&leads.counts, leads.runs.iter().map(|run| run.count).sum()).unwrap()
     };
     assert!(share_of_marks(&Vec::from_iter(messages(&job, Kind::MatchLeads).flat_map(counts))) < 0.01);
-    assert!(job.bytes(Kind::RematchLeads) < job.bytes(Kind::MatchLeads));
 }
 
 fn with_bytes(file: &File, change: impl FnOnce(&mut Vec<u8>)) -> File {

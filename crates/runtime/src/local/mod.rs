@@ -215,7 +215,7 @@ pub fn run(
 /// The optional stages to run before `stage`. There are none unless `KESTREL_SCOUTS` is set, which is for tests and fuzzers:
 /// in one process scouts only add work, about a fifth. See `journal/designs/light-copies.md`.
 fn forced_scouts(graph: &Graph, stage: Stage) -> Vec<Stage> {
-    let scouts = graph.scouts(stage).next().filter(|_| std::env::var_os("KESTREL_SCOUTS").is_some());
+    let scouts = graph.scouts(stage).filter(|_| std::env::var_os("KESTREL_SCOUTS").is_some());
     let lighten = scouts.filter(|_| stage == Stage::Search).map(|_| Stage::Lighten);
     lighten.into_iter().chain(scouts.map(|spec| spec.stage)).collect()
 }

@@ -28,7 +28,7 @@ pub fn point_bytes(kind: Kind) -> Option<f64> {
         Kind::OwnRules => Some(0.01),
         Kind::Ranks => Some(1.5),
         Kind::SearchLeads => Some(35.0),
-        Kind::MatchLeads | Kind::RematchLeads => Some(45.0),
+        Kind::MatchLeads => Some(45.0),
         _ => None,
     }
 }

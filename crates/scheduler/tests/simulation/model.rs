@@ -490,9 +490,7 @@ impl Model {
                     last != last.served() && self.graph.region(last) == self.graph.region(task)
                 };
                 let decoding = if previous.is_some_and(has_copy) { 0.0 } else { light::DECODING_SHARE };
-                let search =
-                    if task.stage == Stage::ScoutRematch { self.seconds(served, &[]) } else { whole(served) };
-                scouting * search + decoding * home_seconds()
+                scouting * whole(served) + decoding * home_seconds()
             }
             _ if has_leads(work) => sifting * whole(task),
             _ => self.seconds(task, &work.wanted),

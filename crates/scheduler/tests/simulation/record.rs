@@ -305,7 +305,7 @@ fn costs(report: &Report, graph: &Graph, first: &BTreeMap<TaskId, &Span>) -> BTr
             scouts.get(&span.task).into_iter().flatten().filter(|scout| scout.end <= span.start);
         match earlier.next_back() {
             None => Some(span.cpu_seconds),
-            Some(scout) => (is_redo == (scout.task.stage == Stage::ScoutRematch))
+            Some(scout) => (is_redo == (scout.start > first[&span.task].end))
                 .then(|| scout.cpu_seconds / light::scouting_and_sifting(span.task.stage, true)[0]),
         }
     };

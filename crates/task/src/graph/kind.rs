@@ -170,9 +170,8 @@ pub enum Kind {
     /// The positions that such a copy does not rule out, for one part of the search at home.
     SearchLeads,
     /// The sketches of one part that it does not rule out, each with such positions.
+    #[serde(alias = "rematch-leads")] // As earlier releases' reports and jobs may have it.
     MatchLeads,
-    /// The same, of only the sketches that are known to survive.
-    RematchLeads,
     /// A plan that was made before the scan, and has yet to be forecast.
     Draft,
 }
@@ -223,7 +222,7 @@ impl Kind {
             | K::TieBreaks => Class::Exchange,
             K::Queries | K::QueryIds | K::RemoteQueries | K::QueryAnswers => Class::Exchange,
             K::QueryLists => Class::State,
-            K::LightCopy | K::SearchLeads | K::MatchLeads | K::RematchLeads => Class::State,
+            K::LightCopy | K::SearchLeads | K::MatchLeads => Class::State,
             K::KDistanceCounts | K::Scale | K::MeasureCounts | K::MeasureTotals => Class::Control,
             K::Fingerprints | K::KDistances | K::Sightings | K::Reachabilities => Class::Exchange,
             K::ExcessCounts | K::GroupParts => Class::Exchange,

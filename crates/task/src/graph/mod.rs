@@ -90,10 +90,10 @@ impl Graph {
         &self.stages[self.required..]
     }
 
-    /// The stages that can find leads for this one. The last is for tasks that have their [`Input::Earlier`].
-    pub fn scouts(&self, stage: Stage) -> impl Iterator<Item = &StageSpec> {
-        let leads = self.spec(stage).inputs.iter().filter(|input| matches!(input, Input::Leads(_)));
-        leads.filter_map(|input| self.producer(input.kind()))
+    /// The stage that can find leads for this one, if any can.
+    pub fn scouts(&self, stage: Stage) -> Option<&StageSpec> {
+        let leads = self.spec(stage).inputs.iter().find(|input| matches!(input, Input::Leads(_)))?;
+        self.producer(leads.kind())
     }
 
     /// `None` if this job has no such stage.

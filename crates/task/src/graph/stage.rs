@@ -99,9 +99,8 @@ pub enum Stage {
     /// Finds in that copy the leads of one part of `search`.
     ScoutSearch,
     /// Finds those of one part of `match`.
+    #[serde(alias = "scout-rematch")] // As earlier releases' reports and jobs may have it.
     ScoutMatch,
-    /// The same for a part that is redone, and whose survivors are known.
-    ScoutRematch,
 }
 
 impl Stage {
@@ -114,7 +113,7 @@ impl Stage {
     pub const fn served(self) -> Stage {
         match self {
             Stage::ScoutSearch => Stage::Search,
-            Stage::ScoutMatch | Stage::ScoutRematch => Stage::Match,
+            Stage::ScoutMatch => Stage::Match,
             _ => self,
         }
     }

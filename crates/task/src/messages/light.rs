@@ -12,8 +12,6 @@ pub const LIGHT_COPY: Channel<Sealed<LightCopy>> = Channel::new(Kind::LightCopy)
 pub const SEARCH_LEADS: Channel<Sealed<Vec<SearchLeads>>> = Channel::new(Kind::SearchLeads);
 /// From `scout-match` to the same part's `match`, under key 0: for each sender that has any, ascending.
 pub const MATCH_LEADS: Channel<Sealed<Vec<(u32, MatchLeads)>>> = Channel::new(Kind::MatchLeads);
-/// The same from `scout-rematch`.
-pub const REMATCH_LEADS: Channel<Sealed<Vec<(u32, MatchLeads)>>> = Channel::new(Kind::RematchLeads);
 
 /// A message that means something only beside the files that it was made from.
 #[derive(Serialize, Deserialize)]
