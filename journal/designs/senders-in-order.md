@@ -20,7 +20,7 @@ The replay infers each part's senders from when it began, so it cannot show this
 ## Not taken
 
 - **More scouts for the last searches.** They need idle machines, which this change takes away, and cost a light copy each.
-- **A second copy of each part's radii** ([a patch](durable-radii.patch), for the replay alone). A lost region could then redo its `sketch` straight after its index, while scouts search. Packed, the radii take 1.3 bytes a point.
+- **A second copy of each part's radii** (since [made, for teams](teams.md)). A lost region could then redo its `sketch` straight after its index, while scouts search. Packed, the radii take 1.3 bytes a point.
 
 | The region lost at `refine`, in a replay of that job | 125 | 30 | 300 |
 |---|---|---|---|
