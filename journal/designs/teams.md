@@ -78,6 +78,7 @@ Only carrying on without a lost region would mend that.
 - **Builders were let go for a late copy of 3 MB,** and their indexes with them. They now merely get no part until it has come.
 - **Sparing the ranks and packed radii gained 2 s at first.** `match` began 11 s sooner, but the owner's core then had the lists to take during its `measure`. It paid only once the builders ran that.
 - **What a builder had kept was counted twice,** since the first success wrote it off.
+- **Fetching ahead could succeed.** A new coordinator that lacked a receipt of `route` named no file for that shard, so the index would have been built without it, and the job failed for its checksum. A second reader found that. Now nothing is fetched ahead until every such file is known.
 - **A second loss fails all 17 attempts at once,** and 16 failures end a job. A builder's do not count.
 
 ## The slow routing

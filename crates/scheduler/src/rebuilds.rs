@@ -14,7 +14,7 @@ use kestrel_task::{FileId, Input, Kind, Stage, StageSpec, Width};
 
 use crate::budget::{Budget, second_attempt_bytes};
 use crate::durability::FileCopy;
-use crate::job::Job;
+use crate::job::{Job, PLAN};
 use crate::needs::Need;
 use crate::policy::{BUILDERS_FOR_GROUPS, BUILDERS_MIN, DOUBT_SECONDS, HELPER_DRAG_MAX, SLACK_SECONDS};
 use crate::protocol::NodeId;
@@ -26,6 +26,12 @@ use crate::stealing::outlook;
 /// The task that builds the region's index again, if that has been lost. A region with scouts has one segment.
 pub fn reindexing(job: &Job, region: u32) -> Option<&Need> {
     job.needs.among(Stage::Index, region..region + 1).first().filter(|need| need.is_redo && has_scouts(job))
+}
+
+/// Whether an index that is not ready may be begun. It must be told of every file of points, so that it fails for want of
+/// those that are lost. A new coordinator may lack some receipts of `route`, and the index would then lack those points.
+pub fn can_fetch_ahead(job: &Job) -> bool {
+    job.lineage.is_complete(Kind::Points) && job.readable_holders(PLAN).next().is_some()
 }
 
 /// The bytes that one more builder must get of the region, less those of an index that it is building.

@@ -151,3 +151,15 @@ fn a_second_loss_that_fails_all_of_a_large_teams_attempts_fails_no_job() {
         assert!(failed.count() >= 16 && report.digest == helped.digest);
     }
 }
+
+#[test]
+fn a_coordinator_that_lacks_receipts_of_route_has_no_team_index_a_part_of_its_region() {
+    let model = short(12, None);
+    let calm = run(&model, &[]);
+    let loss = loss_at(&calm, Stage::Answer, LOST);
+    let mut world = World::lifelike(&model, 1, 0);
+    world.forgotten_stage = Some(Stage::Route);
+    let report = world.run(&[loss, Fault { trouble: Trouble::NewCoordinator, ..loss }]).unwrap();
+    assert!(redone(&report, Stage::Index, &loss).len() > 3);
+    assert_eq!(report.digest, calm.digest);
+}
