@@ -211,22 +211,21 @@ class Nemesis:
             return self.failpoints.catch(fault.failpoint, let_read, CATCH_SECONDS)
 
     def catch_amid_scouts(self, fault: Fault, rng: Random) -> int | None:
-        """Scouts need slow parts and idle nodes. For `match`, and for a team's `index`, a region is first lost."""
-        is_match, is_index = "match" in fault.failpoint, "index" in fault.failpoint
+        """Scouts need slow parts and idle nodes. For `match` a region is first lost, before that stage."""
+        is_match = "match" in fault.failpoint
         job = partial(self.workload.submit, **SCOUTED_MATCH if is_match else SCOUTED_SEARCH)
         submit = partial(self.workload.spawn, f"bait-{fault.seed}", job)
 
-        def lose(point: str, owner: int | None) -> None:
+        def lose_a_region() -> None:
+            point = "task.sketch.start"
+            owner = self.failpoints.catch(point, submit, 3 * CATCH_SECONDS)
             with actions.kill_node(self.cluster, Victim([], owner), rng):
                 self.failpoints.release_all(point)
 
         with self._failpoint_locks["scouting"], self.alone(), contextlib.ExitStack() as slowness:
             for point in SLOW_PARTS:
                 slowness.enter_context(self.failpoints.slow(point, SCOUTED_PART_SECONDS))
-            provoke = submit
-            if is_match or is_index:
-                point = "task.shrink.start" if is_index else "task.sketch.start"
-                provoke = partial(lose, point, self.failpoints.catch(point, submit, 3 * CATCH_SECONDS))
+            provoke = lose_a_region if is_match else submit
             return self.failpoints.catch(fault.failpoint, provoke, 3 * CATCH_SECONDS)
 
     def provoke(self, fault: Fault, rng: Random) -> None:

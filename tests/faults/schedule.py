@@ -214,7 +214,8 @@ def has_three_copies(seed: int) -> bool:
 
 
 FIRST_SCOUTED_SEED = 7 * 10**9
-SCOUTING = around("lighten scout-search scout-match index")
+#: The length of this list is part of what each seed draws.
+SCOUTING = around("lighten scout-search scout-match scout-match")
 SCOUT_ACTIONS = ["kill node", "kill host", "pause host", "partition", "preemption"]
 SPOILED_HELP = "spoil light copies and leads"
 
