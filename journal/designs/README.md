@@ -68,8 +68,7 @@ Each entry records one decision: the problem, the options with their numbers, th
 | [lending-cores](lending-cores.md) | How can idle nodes help without a copy? | They lend their cores to their host's busy nodes, even in the middle of a task. | Yes. |
 | [replication-budget](replication-budget.md) | How much may a job copy to save time? | What a projection from its measured bytes leaves under the limit. | Yes. |
 | [owners-and-helpers](owners-and-helpers.md) | How is the scheduler divided, and what makes a death cheap? | A region's task runs only where all its state is. Lost regions go to different hosts. | Yes. With one node to a host, a death still costs more than the aim. |
-| [scouts](scouts.md) | How can an idle machine take work from another machine? | It searches a light copy of the region, and the owner sifts its leads. | Yes, but a lost region now gets a team. |
-| [teams](teams.md) | How can a lost region be rebuilt by more than one core? | Up to 17 machines build its index at once, and share its parts. | Yes. It has run only in the replay and on five nodes. |
+| [scouts](scouts.md) | How can an idle machine take work from another machine? | It searches a light copy of the region, and the owner sifts its leads. | Yes. |
 | [replay](replay.md) | Can the simulation show what 400 separate machines did? | Yes, from their report: `match` to within 1%, and a loss to within 7%. It has the baseline for losses, racks and 1,000 machines. | Yes. |
 | [cheap-steps](cheap-steps.md) | Why did a step of the schedule take 17 ms at 400 machines? | Garbage collection, and walks over every file. It now takes a quarter of that. | Yes. |
 | [first-minute](first-minute.md) | Why did 400 machines start slowly, and wait at the end? | A ping's limit of one second, a blind limit on `plan`, and a second copy that was sent last. | Yes, but the remedies are untimed. |
