@@ -23,8 +23,9 @@ from pathlib import Path
 from kestrel.cluster.catalog import keys
 from kestrel.cluster.config import Config
 from kestrel.cluster.etcd import Get, Mirror, Session, connect_to
-from kestrel.cluster.membership import FAILING, HEAD_KEY, NODES
+from kestrel.cluster.membership import FAILING, HEAD_KEY, STORES
 from kestrel.cluster.processes import ProcessRegistry
+from kestrel.cluster.repair.own_manifests import OwnManifests
 from kestrel.core.background import keep_running
 from kestrel.core.system import allow_many_connections
 
@@ -48,8 +49,9 @@ def stand_in(config: Config, number: int, machines: int, stop: threading.Event) 
     first = number % len(hosts)
     supervisor, node, worker = (connect_to(config, hosts[first:] + hosts[:first], 60) for _ in range(3))
     Mirror(supervisor, HEAD_KEY)
-    for prefix in (NODES, FAILING, keys.DRAINING, keys.MANIFESTS, keys.COPIES):
+    for prefix in (STORES, FAILING, keys.DRAINING, keys.SUSPENDED, keys.LAST_REMOVAL, keys.COPIES):
         Mirror(node, prefix)
+    OwnManifests(node, f"machine{number}")
     gets = [Get(key("job"), keys_only=True) for key in (keys.writing, keys.manifest)]
     pause = config.settings.maintenance_seconds * max(1, machines / 100)
     keep_running("collector", lambda: node.txn(then=gets, fast=True), stop, pause)
@@ -68,6 +70,8 @@ def counters(config: Config, host: str) -> Counter[str]:
     values = dict(line.rsplit(" ", 1) for line in text.splitlines() if not line.startswith("#"))
     found = Counter({"CPU ms": int(1000 * float(values["process_cpu_seconds_total"]))})
     found["leads"] = int(values["etcd_server_is_leader"])
+    found["events"] = int(float(values["etcd_debugging_mvcc_events_total"]))
+    found["kB sent"] = int(float(values["etcd_network_client_grpc_sent_bytes_total"]) / 1000)
     for name, value in values.items():
         if method := re.match(r'grpc_server_msg_received_total.*grpc_method="(\w+)"', name):
             found[method[1]] += int(float(value))

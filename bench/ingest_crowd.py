@@ -16,6 +16,7 @@ import threading
 import time
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
+from dataclasses import replace
 from multiprocessing.queues import SimpleQueue
 from multiprocessing.synchronize import Barrier
 from pathlib import Path
@@ -25,21 +26,26 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 from etcd_load import SETTLING_SECONDS, counters, for_stand_ins, stand_in
 from kestrel import _native
+from kestrel.cluster import topology
 from kestrel.cluster.config import Config
 from kestrel.cluster.etcd import Session, connect, server
 from kestrel.cluster.etcd.members import DESIRED_MEMBERS
 from kestrel.cluster.membership import NODES, WORKERS
+from kestrel.cluster.storage import upload
 from kestrel.cluster.storage.ingest import ingest
+from kestrel.core.background import keep_running
 from kestrel.core.system import allow_many_connections
 from kestrel.errors import KestrelError
 from kestrel.io import inputs
 
 DIM = 24
 HOST_ROWS, STAND_IN_ROWS = 3_000_000, 2_000
+#: What a real machine's rows would be cut into.
+SHARDS = 6
 ADDRESS = "127.0.0.1"
 #: Their consecutive pids make them ask different members first.
 PROCESSES = 6
-JOINING_SECONDS = 90
+JOINING_SECONDS, REPORT_SECONDS = 90, 20
 
 
 def write_slice(folder: Path, number: int, rows: int, has_keys: bool = False) -> Path:
@@ -73,10 +79,21 @@ def join(config: Config, number: int, machines: int) -> tuple[_native.StoreServe
     endpoint = f"{ADDRESS}:{store.port}"
     node, worker = sessions = stand_in(config, number, machines, threading.Event())
     record = {"host": name, "endpoint": endpoint, "pid": 0, "dir": str(folder), "cores": 1, "memory": 3 << 30}
-    record |= {"config": str(config.path), "copyset": str(number // 8)}
+    record |= {"config": str(config.path), "copyset": str(number // 8), "rack": "", "file": ""}
+    record |= {"copies": 2, "copy_racks": 1, "spare_cores": 0, "task_format": _native.TASK_FORMAT}
     incarnation = node.etcd.put(NODES + name, record, node.id)
     worker.etcd.put(WORKERS + name, {"actor": name, "pid": 0, "incarnation": incarnation}, worker.id)
     return store, sessions
+
+
+def topology_of(real: Config, machines: int) -> topology.Topology:
+    """A record of the size that so many machines would have."""
+    host, node, hosts, nodes = real.hosts["host0"], real.nodes["node0"], {}, {}
+    for number in range(machines):
+        name, address = f"machine{number}", f"127.0.{number // 250}.{number % 250 + 1}"
+        hosts[name] = replace(host, name=name, address=address, dir=host.dir.with_name(name))
+        nodes[name] = replace(node, name=name, host=name, address=address, dir=node.dir.with_name(name))
+    return topology.Topology(hosts, nodes)
 
 
 def crowd(arguments: argparse.Namespace, first: int, start: Barrier, news: "SimpleQueue[list[str]]") -> None:
@@ -84,6 +101,8 @@ def crowd(arguments: argparse.Namespace, first: int, start: Barrier, news: "Simp
     real = Config.load(arguments.folder)
     config = for_stand_ins(real, arguments.machines)
     connect(config).put(DESIRED_MEMBERS, connect(real).list(DESIRED_MEMBERS)[0].value)
+    connect(config).put(topology.KEY, topology_of(real, arguments.machines).encode())
+    upload.shard_bounds = lambda rows, *_: [rows * index // SHARDS for index in range(SHARDS + 1)]
     numbers = range(first, arguments.machines, PROCESSES)
     paths = [write_slice(arguments.folder, number, STAND_IN_ROWS, arguments.keys) for number in numbers]
     machines = [join(config, number, arguments.machines) for number in numbers]
@@ -112,7 +131,7 @@ def measure(arguments: argparse.Namespace, pinned: list[str], stack: contextlib.
     start, news = spawning.Barrier(PROCESSES + 1), spawning.SimpleQueue()
     for first in range(PROCESSES):
         spawning.Process(target=crowd, args=(arguments, first, start, news), daemon=True).start()
-    paths = [write_slice(arguments.folder, number, HOST_ROWS) for number in range(len(config.hosts))]
+    paths = [write_slice(arguments.folder, number, arguments.host_rows) for number in range(len(config.hosts))]
     start.wait(JOINING_SECONDS)
     print("all have joined", flush=True)
     time.sleep(SETTLING_SECONDS)
@@ -122,13 +141,20 @@ def measure(arguments: argparse.Namespace, pinned: list[str], stack: contextlib.
     began, command = time.monotonic(), [*pinned, "-m", "kestrel", "ingest", f"--cluster={config.path}", "own"]
     own = [subprocess.Popen([*command, path], stdout=subprocess.DEVNULL) for path in paths]
     start.wait()
+
+    def report() -> None:
+        spent = sum((counters(config, host) for host in config.hosts), Counter[str]()) - before
+        print(f"after {time.monotonic() - began:.0f} s:", dict(spent), flush=True)
+
+    keep_running("report", report, has_ended := threading.Event(), REPORT_SECONDS)
     endings = Counter(ending for _ in range(PROCESSES) for ending in news.get())
     print(f"the stand-ins took {time.monotonic() - began:.0f} s:", dict(endings))
+    has_ended.set()
+    report()
     endings.update(f"a host's exit code {process.wait()}" for process in own)
     start.wait()
     endings.update(ending for _ in range(PROCESSES) for ending in news.get())
     print(f"all took {time.monotonic() - began:.0f} s:", dict(endings))
-    print(dict(sum((counters(config, host) for host in config.hosts), Counter[str]()) - before))
 
 
 def main() -> None:
@@ -137,6 +163,7 @@ def main() -> None:
     parser.add_argument("folder", type=Path)
     parser.add_argument("machines", type=int)
     parser.add_argument("--thieves", type=int, default=0, help="busy loops on etcd's core")
+    parser.add_argument("--host-rows", type=int, default=HOST_ROWS, help="what each host of etcd ingests")
     parser.add_argument("--keys", action="store_true", help="give the stand-ins' rows ids of text")
     arguments = parser.parse_args()
     core, *others = sorted(os.sched_getaffinity(0))

@@ -110,6 +110,14 @@ def stores(etcd: Etcd, nodes: Collection[str] | None = None) -> dict[str, Member
     return assemble(_records(etcd, nodes))
 
 
+def stores_and_draining(
+    etcd: Etcd, nodes: Collection[str] | None = None
+) -> tuple[dict[str, Member], set[str]]:
+    """`stores`, and in the same request the nodes that are handing over their files."""
+    entries = _records(etcd, nodes, Get(DRAINING, prefix=True))
+    return assemble(entries), {e.key.removeprefix(DRAINING) for e in entries if e.key.startswith(DRAINING)}
+
+
 def can_be_relied_on(etcd: Etcd, holders: Collection[Member]) -> list[Clause]:
     """Holds while `is_unchanged` does for each of them, none gives notice, and their racks and the rule stay as they have them."""
     entries = {entry.key: entry for entry in _records(etcd, {member.name for member in holders})}
@@ -126,15 +134,14 @@ def can_be_relied_on(etcd: Etcd, holders: Collection[Member]) -> list[Clause]:
     return [Modified(key, entries[key].modified if key in entries else 0) for key in watched]
 
 
-def _records(etcd: Etcd, nodes: Collection[str] | None) -> list[Entry]:
-    """Those of the nodes, and the topology."""
-    if nodes is None:
-        return etcd.list(STORES, fast=True)
-    wanted = {topology.KEY, *(NODES + node for node in nodes)}
-    if len(nodes) > _NAMED_MAX:
-        return [entry for entry in etcd.list(STORES, fast=True) if entry.key in wanted]
-    reads = etcd.txn(then=[Get(key) for key in sorted(wanted)], fast=True).reads
-    return [entry for found in reads for entry in found]
+def _records(etcd: Etcd, nodes: Collection[str] | None, *also: Clause) -> list[Entry]:
+    """Those of the nodes, the topology, and what `also` finds."""
+    wanted = {topology.KEY, *(NODES + node for node in nodes or ())}
+    gets = (
+        [Get(STORES, prefix=True)] if nodes is None or len(nodes) > _NAMED_MAX else map(Get, sorted(wanted))
+    )
+    entries = (entry for found in etcd.txn(then=[*gets, *also], fast=True).reads for entry in found)
+    return [e for e in entries if nodes is None or e.key in wanted or not e.key.startswith(STORES)]
 
 
 def assemble_failing(entries: Iterable[Entry]) -> dict[str, FailingNode]:

@@ -9,7 +9,7 @@
 //!
 //! Thousands of clients do this for ever, so each request counts. See `journal/designs/etcd-load.md`. And each that moves
 //! costs etcd a handshake, new watches and repeated requests. So a client that has had slow answers asks less often,
-//! and waits longer before it moves. See `journal/bugs/ingest-overloaded-etcd.md`.
+//! and waits longer before it moves. See `journal/bugs/ingest-overloaded-etcd.md`, and [`Members::strain`].
 
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Mutex};
@@ -269,8 +269,16 @@ impl Members {
         LAX_FRESH + self.leisure()
     }
 
+    /// The part of its leisure that the client gives an etcd which answers slowly, even while a request waits.
+    ///
+    /// It puts off checks, the rivals' part in them, and timeouts, since each of those adds to etcd's queue. It puts off
+    /// no probe, and only slow *answers* raise it. So a member that falls silent is left no later for it.
+    fn strain(&self) -> Duration {
+        self.leisure().mul_f64(self.lag.get().div_duration_f64(LAG_MAX).powi(2))
+    }
+
     fn request_timeout(&self) -> Duration {
-        REQUEST_TIMEOUT + 3 * self.lag.get()
+        REQUEST_TIMEOUT + 3 * self.lag.get() + self.strain()
     }
 
     async fn client(&self, member: usize) -> Result<Client, Error> {
@@ -382,10 +390,10 @@ impl Members {
             |member| self.lag.timing(async move { self.client(member).await?.get(CHECK_KEY, None).await });
         let rivals = (0..self.urls.len()).filter(|&other| other != member).map(|other| {
             Box::pin(async move {
-                sleep(CHECK_HEAD_START + self.lag.get()).await;
+                sleep(CHECK_HEAD_START + self.lag.get() + self.strain() / 2).await;
                 read(other).await.map_err(drop)?;
                 // If all were waiting for the same thing, `member` answers now too.
-                sleep(PATIENCE + self.lag.get()).await;
+                sleep(PATIENCE + self.lag.get() + self.strain() / 8).await;
                 self.probe(other).await.map_err(drop)
             })
         });
@@ -480,9 +488,17 @@ impl Members {
     async fn superseded(self: &Arc<Self>, route: Route, pause: Duration) {
         loop {
             sleep(pause + self.lag.get()).await;
-            if self.route(pause, Duration::ZERO).await.is_ok_and(|now| now != route) {
+            if self.route(pause, self.strain()).await.is_ok_and(|now| now != route) {
                 return;
             }
+        }
+    }
+
+    /// Resolves once a request has waited too long. Slow answers that come meanwhile give it more time.
+    async fn timed_out(&self) {
+        let sent = Instant::now();
+        while let Some(left) = self.request_timeout().checked_sub(sent.elapsed()) {
+            sleep(left).await;
         }
     }
 
@@ -511,7 +527,7 @@ impl Members {
             reply = self.lag.timing(request(self.client(route.member).await?, route)) => reply.map_err(Fault::from),
             // Lax requests look seldom: thousands of them wait together, just when etcd has least time.
             () = self.superseded(route, fresh / 4) => Err(Fault::Unknown("its member or leader changed".into())),
-            () = sleep(self.request_timeout()) => Err(Fault::Unknown("the request timed out".into())),
+            () = self.timed_out() => Err(Fault::Unknown("the request timed out".into())),
         };
         let mut current = self.current.lock().unwrap();
         if current.0 == route {

@@ -10,7 +10,8 @@ use std::time::Duration;
 use etcd_client::{
     AlarmAction, AlarmOptions, AlarmType, Certificate, Client, Compare, CompareOp, ConnectOptions,
     DeleteOptions, Error, EventType, GetOptions, Identity, KeyValue, LeaseKeepAliveStream, LeaseKeeper,
-    MemberAddOptions, PutOptions, TlsOptions, Txn, TxnOp, TxnOpResponse, WatchOptions, WatchStream,
+    MemberAddOptions, PutOptions, TlsOptions, Txn, TxnOp, TxnOpResponse, WatchFilterType, WatchOptions,
+    WatchStream,
 };
 use failover::{FRESH, Fault, Members, Route, root_cause, sleep_to_a_tick};
 use per_process::PerProcess;
@@ -228,8 +229,10 @@ impl EtcdClient {
         self.send(py, |mut client| async move { client.lease_revoke(lease).await.map(drop) })
     }
 
-    fn watch(&self, py: Python<'_>, prefix: String, after: i64) -> PyResult<Watch> {
-        let options = WatchOptions::new().with_prefix().with_start_revision(after + 1);
+    #[pyo3(signature = (prefix, after, deletions_only=false))]
+    fn watch(&self, py: Python<'_>, prefix: String, after: i64, deletions_only: bool) -> PyResult<Watch> {
+        let filters = Vec::from_iter(deletions_only.then_some(WatchFilterType::NoPut));
+        let options = WatchOptions::new().with_prefix().with_start_revision(after + 1).with_filters(filters);
         let members = self.connections(py);
         let open = members.send(members.lax_fresh(), |client, _| async move {
             client

@@ -75,7 +75,7 @@ class Vacancy:
             Put(batch_key, batch.encode()),
             Put(keys.recent(self.dataset, batch.folder), batch.encode()),
             *(Put(key, batch.name) for key in catalog.content_keys(self.dataset, batch)),
-            *catalog.seal_folder(batch.folder, manifest, [batch_key]),
+            *catalog.seal_folder(batch.folder, manifest, [batch_key], quietly=True),
         ]
 
 

@@ -38,6 +38,8 @@ NEVER = 2**63 - 1
 REMOVAL = Put(keys.LAST_REMOVAL, True)
 #: Each takes two of a transaction's 128 operations.
 _FOLDERS_AT_ONCE = 60
+#: The most holders that are each told of a manifest, in one of those operations, and the most bytes that takes in all.
+_TOLD_MAX, _NEWS_BYTES_MAX = 96, 256 << 10
 
 
 @dataclass(frozen=True)
@@ -95,13 +97,22 @@ def is_open(folder: str) -> list[Clause]:
     return [Exists(keys.writing(folder))]
 
 
-def seal_folder(folder: str, manifest: Manifest, records: list[str]) -> list[Clause]:
+def seal_folder(
+    folder: str, manifest: Manifest, records: list[str], *, quietly: bool = False
+) -> list[Clause]:
     """Keeps the manifest's files for good, and gives up all others in `folder`.
 
     `records` are the keys that say what the folder is. Its holders save them, in case the catalog is lost.
+    `quietly` spares the other nodes the news, if the holders are few enough to be told one by one.
     """
-    notes = [Put(keys.known(folder), records), Put(keys.sealed(folder), True)]
-    return [Put(keys.manifest(folder), manifest.encode()), *notes, Delete(keys.writing(folder))]
+    encoded = manifest.encode()
+    holders = sorted({node for file in manifest.files for node in file.nodes})
+    if quietly and len(holders) <= min(_TOLD_MAX, _NEWS_BYTES_MAX // len(encoded["files"])):
+        news = [Put(keys.news(node), {"folder": folder, "manifest": encoded}) for node in holders]
+    else:
+        news = [Put(keys.news(), {"folder": folder})]
+    notes = [Put(keys.known(folder), records), Put(keys.sealed(folder), True), *news]
+    return [Put(keys.manifest(folder), encoded), *notes, Delete(keys.writing(folder))]
 
 
 def abandon_folder(folder: str) -> list[Clause]:

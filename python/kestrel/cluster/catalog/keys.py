@@ -13,6 +13,8 @@ its manifest without being discarded, is not dead but an *orphan*: see `orphans`
     writing/FOLDER              who may still add files; put before the first byte is stored
     suspended/FOLDER            its job has stopped and may be resumed, and anybody may close it; see `suspension`
     manifests/FOLDER            the durable files and where they were first put; never changes
+    news/NODE/                  the last folder that was sealed with files on this node, and its manifest; see `own_manifests`
+    news//                      the last folder that was sealed without such news for each of its holders
     sealed/FOLDER               the nodes keep it, though its manifest and its records should go missing
     discarded/FOLDER            kept for ever: it is to be deleted
     copies/FOLDER/FILE          where one file is now, if repair has moved it
@@ -126,6 +128,11 @@ def suspended(folder: str) -> str:
 def manifest(folder: str) -> str:
     """The key that seals a folder, and lists its durable files."""
     return MANIFESTS + folder
+
+
+def news(node: str = "") -> str:
+    """The key that tells a node of a manifest; without `node`, the one that tells all. Neither is a prefix of another."""
+    return f"news/{node}/"
 
 
 def sealed(folder: str) -> str:

@@ -387,7 +387,9 @@ class Etcd:
             return True
         return False
 
-    def changes(self, prefix: str, after_revision: int, *, resumes: bool = True):
+    def changes(
+        self, prefix: str, after_revision: int, *, resumes: bool = True, deletions_only: bool = False
+    ):
         """Yields lists of (deleted, entry), with no gaps, and an empty list at least once a second.
 
         It ends if the changes have been compacted away or are garbled, or etcd has been restored from a backup,
@@ -396,7 +398,7 @@ class Etcd:
         cluster = self.client.cluster_id
         while True:
             try:
-                watch = self.client.watch(self._root + prefix, after_revision)
+                watch = self.client.watch(self._root + prefix, after_revision, deletions_only)
                 while True:
                     if self.client.cluster_id != cluster:
                         return
@@ -433,7 +435,7 @@ class Etcd:
             if kind == "rejected":
                 raise Rejected(f"etcd refused a request: {reason}")
             maybe_applied |= kind == "unknown"
-            if any(sign in reason for sign in _SIGNS_OF_OVERLOAD):
+            if is_busy := any(sign in reason for sign in _SIGNS_OF_OVERLOAD):
                 deadline = max(
                     deadline, min(time.monotonic() + self.patience, began + self.patience_while_busy)
                 )
@@ -450,7 +452,8 @@ class Etcd:
             # A request that timed out may still be in etcd's queue, like those of all who sent theirs with it.
             backlog = min(time.monotonic() - sent, deadline - time.monotonic()) * ("timed out" in reason)
             time.sleep(random.uniform(pause, max(1.5 * pause, backlog / 2)))
-            pause = min(1.3 * pause, 0.3)
+            # The more hosts may be asking a busy etcd, the longer each comes to pause.
+            pause = max(min(1.3 * pause, 0.3), min(3 * pause, is_busy * self.lease_seconds_min // 20))
 
     def _entry(self, key: str, text: str, created: int, modified: int, lease: int) -> Entry:
         key = key[len(self._root) :]
@@ -521,12 +524,15 @@ class Mirror:
                 continue
             self.damage = None
             self._publish({entry.key: entry for entry in loaded.reads[0]}, loaded.revision)
-            for changes in self._etcd.changes(self._prefix, loaded.revision, resumes=self._resumes):
+            for changes in self._changes(loaded.revision):
                 if self._closed:
                     return
                 if changes:
                     self._apply(changes)
             time.sleep(0.02)
+
+    def _changes(self, after_revision: int) -> Iterator[list[tuple[bool, Entry]]]:
+        return self._etcd.changes(self._prefix, after_revision, resumes=self._resumes)
 
     def _apply(self, changes: list[tuple[bool, Entry]]) -> None:
         entries = dict(self._entries)
@@ -535,7 +541,7 @@ class Mirror:
                 entries.pop(entry.key, None)
             else:
                 entries[entry.key] = entry
-        self._publish(entries, changes[-1][1].modified)
+        self._publish(entries, max(self.revision, changes[-1][1].modified))
 
     def _publish(self, entries: dict[str, Entry], revision: int) -> None:
         with self._changed:

@@ -45,14 +45,15 @@ def connect(config: Config, patience: float | None = None, fence: Fence | None =
     """Connects lazily. A read-only credential gets a client that can only read, by way of the hosts.
 
     A host's processes pass the host's `fence`. The default is the user's. The client serves one generation
-    of the catalog. A user's client that is given no `patience` waits for a busy etcd for up to `stall_seconds`.
+    of the catalog. A user's client that is given no `patience` waits for a busy etcd for up to `stall_seconds`,
+    and in a large cluster, where it queues behind more hosts, for some times as long.
     """
     etcd = _connect(
         config, PATIENCE_SECONDS if patience is None else patience, fence or Fence.of_user(config)
     )
     etcd.blames_credential = fence is None
     if patience is None and fence is None:
-        etcd.patience_while_busy = config.settings.stall_seconds
+        etcd.patience_while_busy = config.settings.stall_seconds * config.period_scale
     return etcd
 
 

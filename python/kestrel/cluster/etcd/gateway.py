@@ -111,7 +111,9 @@ class Gateway(Etcd):
         time.sleep(min(timeout, 0.5))
         return True
 
-    def changes(self, prefix: str, after_revision: int, *, resumes: bool = True):
+    def changes(
+        self, prefix: str, after_revision: int, *, resumes: bool = True, deletions_only: bool = False
+    ):
         """Sleeps briefly and yields nothing, so that the caller reads again."""
         time.sleep(0.5)
         return iter(())

@@ -25,10 +25,18 @@ _READS_AT_ONCE = 120
 _IN_USE = (keys.writing, keys.manifest)
 
 
-def collect(etcd: Etcd, disk: Disk, listing: Listing, holdings: Holdings, labels: Labels) -> list[str]:
+def collect(
+    etcd: Etcd,
+    disk: Disk,
+    listing: Listing,
+    holdings: Holdings,
+    labels: Labels,
+    on_sealed: Callable[[str], None] = lambda _: None,
+) -> list[str]:
     """Returns the orphans: the folders that the catalog neither uses nor has given up, which it leaves alone.
 
     `listing` must have been taken before this call: a folder in it was opened before we ask.
+    `on_sealed` hears of each folder that has a manifest which `holdings` lack.
     """
     unsealed = []
     for folder, found in listing.items():
@@ -39,7 +47,12 @@ def collect(etcd: Etcd, disk: Disk, listing: Listing, holdings: Holdings, labels
             with _passing_over(folder):
                 disk.delete(f"{folder}/{scratch}")
     # Nearly all belong to a running job. A quick read clears those without touching the Raft log.
-    closed = [folder for folder, *in_use in _read(etcd, unsealed, _IN_USE, fast=True) if not any(in_use)]
+    closed = []
+    for folder, writing, manifest in _read(etcd, unsealed, _IN_USE, fast=True):
+        if manifest:
+            on_sealed(folder)
+        elif not writing:
+            closed.append(folder)
     orphans, kinds = [], (keys.discarded, keys.sealed, keys.known, *_IN_USE)
     for folder, discarded, sealed, known, *in_use in _read(etcd, closed, kinds, fast=False):
         if any(in_use):

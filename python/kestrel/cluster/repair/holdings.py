@@ -70,6 +70,14 @@ class Holdings:
         """The nodes that hold any of those."""
         return {node for holding in self.listed for node in holding.copies.nodes}
 
+    def unknown_folders(self) -> list[str]:
+        """Those of which repair has moved a file here, and whose manifests are not among these."""
+        return [
+            folder
+            for folder in self._moved.keys() - self._sealed.keys()
+            if any(self._node in at.nodes + at.leaving for at in self._moved[folder].values())
+        ]
+
     def is_sealed(self, folder: str) -> bool:
         """False may be out of date."""
         return folder in self._sealed

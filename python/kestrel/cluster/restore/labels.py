@@ -73,20 +73,28 @@ def is_from_writer(name: str) -> bool:
     return name.startswith(_WRITERS_LABEL) or name == _WRITERS_MARK
 
 
-def store_label(client: StoreClient, etcd: Etcd, folder: str, sealing: Sequence[Clause]) -> None:
-    """Fsyncs on enough hosts and racks the label that the folder will have once `sealing` is written. Call it before that."""
+def store_label(
+    client: StoreClient, etcd: Etcd, folder: str, sealing: Sequence[Clause], rule: Redundancy | None = None
+) -> None:
+    """Fsyncs on enough hosts and racks the label that the folder will have once `sealing` is written. Call it before that.
+
+    Given the `rule` of all members, it reads only the holders of the folder's files, unless too few of those take it.
+    """
     values = {write.key: json.loads(write.text) for write in sealing if write.verb == "put"}
     records = {key: values[key] for key in values[keys.known(folder)]}
     label = {"manifest": values[keys.manifest(folder)], "records": records}
     name, data = _as_a_writers(folder, label)
 
-    members, draining = membership.stores(etcd), catalog.draining(etcd)
     holders = dict.fromkeys(node for file in Manifest.decode(label["manifest"]).files for node in file.nodes)
+    members, draining = membership.stores_and_draining(etcd, holders if rule else None)
     candidates = holders | dict.fromkeys(node for node in members if node not in draining)
     redundancy, untried = Redundancy.of(members.values()), [members[n] for n in candidates if n in members]
+    redundancy = Redundancy(*map(max, redundancy, rule or redundancy))
     keepers, refusals, silent = [], [], set()
     while not redundancy.is_met(keepers):
         if not (targets := redundancy.targets(keepers, untried)) or len(silent) == _SILENT_HOSTS_MAX:
+            if rule and len(silent) < _SILENT_HOSTS_MAX:
+                return store_label(client, etcd, folder, sealing)
             what = f"no {redundancy.next_holder(keepers)} took the label of {label['manifest']['owner']}"
             raise explain(what, refusals)
         # A node keeps a label only beside the folder's files.

@@ -82,7 +82,8 @@ def ingest(
         datasets.check_name("batch", name)
     refuse_unused_option(source)
     first_id = identity.first_id_of(source, first_id)
-    takers(etcd)
+    if config.period_scale == 1:  # An early refusal is not worth a second read of a large cluster's nodes.
+        takers(etcd)
     offer = None
     with contextlib.ExitStack() as stack:
         for _ in range(_ATTEMPTS):
@@ -270,7 +271,8 @@ def _add(
                 ordinal=room.ordinal,
             )
             manifest = Manifest(f"batch {batch.name} of dataset {offer.dataset}", files)
-            labels.store_label(config.store_client(), etcd, upload.folder, room.filling(batch, manifest))
+            sealing = room.filling(batch, manifest)
+            labels.store_label(config.store_client(), etcd, upload.folder, sealing, upload.redundancy)
             _native.failpoint("ingest.before_record")
             try:
                 if upload.is_still_stored() and room.record(etcd, batch, manifest, upload.holders_stay()):

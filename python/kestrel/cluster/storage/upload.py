@@ -42,7 +42,7 @@ class FolderLost(Exception):
 def takers(etcd: Etcd) -> tuple[dict[str, Member], Redundancy]:
     """The nodes that may be given new files, and how those are to be spread."""
     for _ in range(_RETURN_SECONDS):
-        draining, members = catalog.draining(etcd), membership.stores(etcd)
+        members, draining = membership.stores_and_draining(etcd)
         found = {name: m for name, m in members.items() if name not in draining and not m.notice_seconds}
         if (redundancy := Redundancy.of(members.values())).is_met(found.values()):
             return found, redundancy
@@ -67,7 +67,8 @@ class Upload:
         self._client, self._session, self._etcd = config.store_client(), session, session.etcd
         self._dataset, self._points, self._node_count = dataset, points, len(config.nodes)
         self._takers: dict[str, Member] = {}
-        self._redundancy = Redundancy.of(())
+        #: What all the members asked for when the files were last stored.
+        self.redundancy = Redundancy.of(())
         #: The last error of each node that gave one. Such nodes are tried last.
         self._failures: dict[str, _native.StoreError] = {}
         self._bounds: list[int] = []
@@ -89,14 +90,14 @@ class Upload:
         """Sends every shard, and every file of kept columns. Called again, it resends those with a holder that has
         died or restarted since, and so may have lost its disk, or that no longer shows them."""
         self._kept, self._id_offset = kept, id_offset
-        self._takers, self._redundancy = self._settled_takers()
+        self._takers, self.redundancy = self._settled_takers()
         pending = self._in_doubt() if self._stored else self._plan()
         while pending:
             for index, shard in in_parallel(lambda item: (item[0], self._store(*item)), pending.items()):
                 self._stored[index] = shard
                 progress(self._bounds[min(len(self._stored), len(self._bounds) - 1)])
             if pending := self._in_doubt():
-                self._takers, self._redundancy = self._settled_takers()
+                self._takers, self.redundancy = self._settled_takers()
         return [shard.file for shard in self._stored.values()]
 
     def digest(self) -> str:
@@ -164,7 +165,7 @@ class Upload:
         return sum(note[field] for note in others if note["dataset"] == self._dataset)
 
     def _in_doubt(self) -> dict[int, Iterable[str]]:
-        shown = self._shown(leaving=catalog.draining(self._etcd))
+        shown = self._shown(minds_drains=True)
         lacking = {
             index: [m for m in members if self._named(file) not in shown.get(m, ())]
             for index, (file, members) in self._stored.items()
@@ -175,10 +176,14 @@ class Upload:
     def _named(self, file: DurableFile) -> tuple[str, str]:
         return file.path(self.folder), file.checksum
 
-    def _shown(self, leaving: Iterable[str] = ()) -> dict[Member, set[tuple[str, str]]]:
-        """What each holder has now, of those that are not `leaving`, and whose record, rack and rule are as they were."""
-        members = membership.stores(self._etcd, {m.name for m in self._holders()}.difference(leaving))
-        holders = [member for member in self._holders() if members.get(member.name) == member]
+    def _shown(self, minds_drains: bool = False) -> dict[Member, set[tuple[str, str]]]:
+        """What each holder has now, of those whose record, rack and rule are as they were, and perhaps that are not drained."""
+        members, draining = membership.stores_and_draining(self._etcd, {m.name for m in self._holders()})
+        holders = [
+            m
+            for m in self._holders()
+            if members.get(m.name) == m and not (minds_drains and m.name in draining)
+        ]
         return dict(zip(holders, in_parallel(self._files_on, holders, NODES_ASKED_AT_ONCE), strict=True))
 
     def _files_on(self, member: Member) -> set[tuple[str, str]]:
@@ -206,11 +211,11 @@ class Upload:
         checksum = ""
         order = [*planned, *random.sample(list(nodes), len(nodes))]
         untried = [nodes[node] for node in dict.fromkeys(order) if node in nodes]
-        while not self._redundancy.is_met(holders):
+        while not self.redundancy.is_met(holders):
             if self._session.lost:
                 raise FolderLost
-            if not (targets := self._redundancy.targets(holders, untried)):
-                what = f"no {self._redundancy.next_holder(holders)} took {name}, so nothing was added"
+            if not (targets := self.redundancy.targets(holders, untried)):
+                what = f"no {self.redundancy.next_holder(holders)} took {name}, so nothing was added"
                 raise explain(what, self._failures.values())
             member = min(targets, key=lambda member: member.name in self._failures)
             untried.remove(member)
