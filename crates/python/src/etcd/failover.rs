@@ -433,7 +433,7 @@ impl Members {
         if let Some(outage) = failure.as_ref() {
             // Thousands of clients that searched without a pause would leave the members no time for an election.
             let mut pause_max = self.leisure() / 4;
-            if fresh >= LAX_FRESH {
+            if fresh >= self.lax_fresh() {
                 pause_max += SEARCH_PAUSE_MAX;
             }
             let pause = (outage.last - outage.first + self.leisure() / 4) / 4 + self.lag.get();
@@ -475,6 +475,15 @@ impl Members {
         found.map_err(|()| verdict(&failures.lock().unwrap()))
     }
 
+    /// A transaction that was `sent` by `route` has been answered, which needs the quorum. So it stands for a check.
+    pub fn note_quorum(&self, route: Route, sent: Instant) {
+        if self.current.lock().unwrap().0.member == route.member
+            && let Ok(mut checked) = self.checked.try_lock()
+        {
+            *checked = checked.max(Some(sent));
+        }
+    }
+
     /// Takes note of the term in which a request by `route` was answered. Answers keep a route fresh, so a busy client
     /// sends no probe that would tell it of an election, and a request that died with the old leader would time out.
     pub fn note_term(&self, route: Route, term: u64) {
@@ -513,10 +522,17 @@ impl Members {
         }
     }
 
-    /// Sends one request, once. `fresh` is how recently its member must have been heard from.
+    /// What [`FRESH`] is for a read. It is safe to repeat, so in a large cluster it is probed for only once it waits.
+    pub fn fresh_for_reads(&self) -> Duration {
+        FRESH + self.leisure()
+    }
+
+    /// Sends one request, once. `fresh` is how recently its member must have been heard from before it is sent, and
+    /// a quarter of `vigilance` how recently while it waits.
     pub async fn send<T, F>(
         self: &Arc<Self>,
         fresh: Duration,
+        vigilance: Duration,
         request: impl FnOnce(Client, Route) -> F,
     ) -> Result<(T, Route), Fault>
     where
@@ -526,7 +542,7 @@ impl Members {
         let outcome = tokio::select! {
             reply = self.lag.timing(request(self.client(route.member).await?, route)) => reply.map_err(Fault::from),
             // Lax requests look seldom: thousands of them wait together, just when etcd has least time.
-            () = self.superseded(route, fresh / 4) => Err(Fault::Unknown("its member or leader changed".into())),
+            () = self.superseded(route, vigilance / 4) => Err(Fault::Unknown("its member or leader changed".into())),
             () = self.timed_out() => Err(Fault::Unknown("the request timed out".into())),
         };
         let mut current = self.current.lock().unwrap();

@@ -5,7 +5,7 @@ mod per_process;
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use etcd_client::{
     AlarmAction, AlarmOptions, AlarmType, Certificate, Client, Compare, CompareOp, ConnectOptions,
@@ -150,7 +150,7 @@ impl EtcdClient {
     where
         F: Future<Output = Result<T, Error>> + Send,
     {
-        Ok(block_on(py, self.connections(py).send(FRESH, |client, _| request(client)))?.0)
+        Ok(block_on(py, self.connections(py).send(FRESH, FRESH, |client, _| request(client)))?.0)
     }
 }
 
@@ -190,13 +190,15 @@ impl EtcdClient {
         otherwise: Vec<Clause>,
     ) -> PyResult<(bool, i64, u64, Vec<Vec<Entry>>)> {
         let (counts_then, counts_otherwise) = (which_reads_count(&then), which_reads_count(&otherwise));
+        let (clauses, reads) = (then.len() + otherwise.len(), counts_then.len() + counts_otherwise.len());
         let mut operations = vetoes(&mut when)?;
         let has_vetoes = !operations.is_empty();
         operations.extend(all(then, operation)?);
         let txn = Txn::new().when(all(when, comparison)?);
         let txn = txn.and_then(operations).or_else(all(otherwise, operation)?);
-        let members = self.connections(py);
-        let ask = members.send(FRESH, |client, _| async move {
+        let (members, sent) = (self.connections(py), Instant::now());
+        let fresh = if reads == clauses { members.fresh_for_reads() } else { FRESH };
+        let ask = members.send(fresh, FRESH, |client, _| async move {
             match client.kv_client().max_decoding_message_size(REPLY_BYTES_MAX).txn(txn).await {
                 Err(Error::GRpcStatus(status)) if has_vetoes && status.code() == Code::NotFound => Ok(None),
                 reply => reply.map(Some),
@@ -204,6 +206,10 @@ impl EtcdClient {
         });
         let (Some(reply), route) = block_on(py, ask)? else { return Ok((false, 0, 0, Vec::new())) };
         members.note_term(route, reply.header().map_or(0, |header| header.raft_term()));
+        // etcd answers a transaction without operations from what its member has.
+        if clauses > 0 {
+            members.note_quorum(route, sent);
+        }
         let mut counts = if reply.succeeded() { counts_then } else { counts_otherwise }.into_iter();
         let reads = reply.op_responses().into_iter().filter_map(|response| match response {
             TxnOpResponse::Get(found) => Some(match counts.next() {
@@ -234,7 +240,7 @@ impl EtcdClient {
         let filters = Vec::from_iter(deletions_only.then_some(WatchFilterType::NoPut));
         let options = WatchOptions::new().with_prefix().with_start_revision(after + 1).with_filters(filters);
         let members = self.connections(py);
-        let open = members.send(members.lax_fresh(), |client, _| async move {
+        let open = members.send(members.lax_fresh(), members.lax_fresh(), |client, _| async move {
             client
                 .watch_client()
                 .max_decoding_message_size(REPLY_BYTES_MAX)
@@ -345,7 +351,7 @@ async fn renew(members: Arc<Members>, id: i64, period: Duration, lost: watch::Se
     let (mut pause, mut kept) = (period, None);
     while !*lost.borrow() {
         sleep_to_a_tick(pause).await;
-        let renewal = members.send(members.lax_fresh(), |client, route| {
+        let renewal = members.send(members.lax_fresh(), members.lax_fresh(), |client, route| {
             // A member that has been left may be a deposed leader, whose renewals count for nothing.
             let open = kept.take().and_then(|(open, by)| (by == route).then_some(open));
             renew_once(client, id, open)
