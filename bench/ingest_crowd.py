@@ -10,6 +10,7 @@ import argparse
 import contextlib
 import multiprocessing
 import os
+import shutil
 import subprocess
 import sys
 import threading
@@ -31,6 +32,7 @@ from kestrel.cluster.config import Config
 from kestrel.cluster.etcd import Session, connect, server
 from kestrel.cluster.etcd.members import DESIRED_MEMBERS
 from kestrel.cluster.membership import NODES, WORKERS
+from kestrel.cluster.processes import as_flags
 from kestrel.cluster.storage import upload
 from kestrel.cluster.storage.ingest import ingest
 from kestrel.core.background import keep_running
@@ -44,7 +46,7 @@ HOST_ROWS, STAND_IN_ROWS = 3_000_000, 2_000
 SHARDS = 6
 ADDRESS = "127.0.0.1"
 #: Their consecutive pids make them ask different members first.
-PROCESSES = 6
+PROCESSES = 12
 JOINING_SECONDS, REPORT_SECONDS = 90, 20
 
 
@@ -98,6 +100,7 @@ def topology_of(real: Config, machines: int) -> topology.Topology:
 
 def crowd(arguments: argparse.Namespace, first: int, start: Barrier, news: "SimpleQueue[list[str]]") -> None:
     """Runs one process's share of the stand-ins, and reports what became of their ingests and leases."""
+    sys.setswitchinterval(1)  # Or hundreds of threads that wait for the GIL each wake 200 times a second.
     real = Config.load(arguments.folder)
     config = for_stand_ins(real, arguments.machines)
     connect(config).put(DESIRED_MEMBERS, connect(real).list(DESIRED_MEMBERS)[0].value)
@@ -131,7 +134,9 @@ def measure(arguments: argparse.Namespace, pinned: list[str], stack: contextlib.
     start, news = spawning.Barrier(PROCESSES + 1), spawning.SimpleQueue()
     for first in range(PROCESSES):
         spawning.Process(target=crowd, args=(arguments, first, start, news), daemon=True).start()
-    paths = [write_slice(arguments.folder, number, arguments.host_rows) for number in range(len(config.hosts))]
+    paths = [
+        write_slice(arguments.folder, number, arguments.host_rows) for number in range(len(config.hosts))
+    ]
     start.wait(JOINING_SECONDS)
     print("all have joined", flush=True)
     time.sleep(SETTLING_SECONDS)
@@ -176,8 +181,12 @@ def main() -> None:
         subprocess.run([*kestrel, "up", arguments.folder, "--nodes=3"], check=True, capture_output=True)
         # The members start again, with the options that they would have among so many hosts.
         subprocess.run([*kestrel, "down", arguments.folder], check=True, capture_output=True)
-        for name, value in server.election_options(arguments.machines).items():
-            os.environ[f"ETCD_{name.upper().replace('-', '_')}"] = str(value)
+        flags = " ".join(as_flags(server.election_options(arguments.machines)))
+        (wrapper := arguments.folder / "etcd").write_text(
+            f'#!/bin/sh\nexec {shutil.which("etcd")} "$@" {flags}\n'
+        )
+        wrapper.chmod(0o755)
+        os.environ["PATH"] = f"{arguments.folder}{os.pathsep}{os.environ['PATH']}"
         subprocess.run([*pinned, "-m", "kestrel", "up", arguments.folder], check=True, capture_output=True)
         measure(arguments, pinned, stack)
 

@@ -271,8 +271,9 @@ impl Members {
 
     /// The part of its leisure that the client gives an etcd which answers slowly, even while a request waits.
     ///
-    /// It puts off checks, the rivals' part in them, and timeouts, since each of those adds to etcd's queue. It puts off
-    /// no probe, and only slow *answers* raise it. So a member that falls silent is left no later for it.
+    /// It puts off checks, probes, the turn of the other members and timeouts, since each of those adds to etcd's queue.
+    /// Only slow *answers* raise it, so a member that was well is left no later for it. One that was slow and then
+    /// falls silent is left up to two thirds of the leisure later, which the lease still allows.
     fn strain(&self) -> Duration {
         self.leisure().mul_f64(self.lag.get().div_duration_f64(LAG_MAX).powi(2))
     }
@@ -309,7 +310,8 @@ impl Members {
 
     async fn probe(&self, member: usize) -> Result<Route, (Unfit, String)> {
         let url = &self.urls[member];
-        match self.status(member, STATUS_TIMEOUT + (4 * self.lag.get()).max(self.leisure() / 4)).await {
+        let limit = STATUS_TIMEOUT + (4 * self.lag.get()).max(self.leisure() / 4) + self.strain() / 2;
+        match self.status(member, limit).await {
             Some(Ok(status)) if status.header().is_some_and(|header| self.avoids(header.member_id())) => {
                 Err((Unfit::Leaderless, format!("{url} differs from the other members")))
             }
@@ -455,7 +457,7 @@ impl Members {
         let last = self.current.lock().unwrap().0;
         let first_failed = tokio::sync::Notify::new();
         let failures = Mutex::new(Vec::new());
-        let head_start = HEAD_START + (2 * self.lag.get()).max(self.leisure() / 8);
+        let head_start = HEAD_START + (2 * self.lag.get()).max(self.leisure() / 8) + self.strain() / 3;
         let probes = (0..self.urls.len()).map(|rank| {
             let (first_failed, failures) = (&first_failed, &failures);
             let failed = first_failed.notified();
@@ -496,7 +498,7 @@ impl Members {
     /// Resolves once a request sent by `route` is no longer worth waiting for.
     async fn superseded(self: &Arc<Self>, route: Route, pause: Duration) {
         loop {
-            sleep(pause + self.lag.get()).await;
+            sleep(pause + self.lag.get() + self.strain() / 3).await;
             if self.route(pause, self.strain()).await.is_ok_and(|now| now != route) {
                 return;
             }
