@@ -186,6 +186,7 @@ def main() -> None:
             f'#!/bin/sh\nexec {shutil.which("etcd")} "$@" {flags}\n'
         )
         wrapper.chmod(0o755)
+        os.environ.update(server.member_env(arguments.machines))
         os.environ["PATH"] = f"{arguments.folder}{os.pathsep}{os.environ['PATH']}"
         subprocess.run([*pinned, "-m", "kestrel", "up", arguments.folder], check=True, capture_output=True)
         measure(arguments, pinned, stack)

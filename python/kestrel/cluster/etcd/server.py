@@ -28,6 +28,8 @@ _NICENESS = -5
 #: How long the members wait for a silent leader: etcd's default, what each host warrants, and the most, which
 #: leaves room for an election within a client's patience.
 _ELECTION_MS_MIN, _ELECTION_MS_PER_HOST, _ELECTION_MS_MAX = 1000, 30, 3000
+#: From here on a member's host runs no tasks, or has cores to spare, and so has the memory.
+_HOSTS_FOR_A_LARGER_HEAP = 200
 _SERVER_FLAGS = (
     "--logger=zap",
     "--log-level=warn",
@@ -95,6 +97,11 @@ def favour(session: int) -> None:
     with contextlib.suppress(OSError):
         os.setpriority(os.PRIO_PGRP, session, os.nice(0) + _NICENESS)
         Path(f"/proc/{session}/autogroup").write_text(str(_NICENESS))
+
+
+def member_env(hosts: int) -> dict[str, str]:
+    """Each collection of a member's garbage walks the stacks of all its clients' streams, so among many it collects seldom."""
+    return SERVER_ENV | ({"GOGC": "400"} if hosts >= _HOSTS_FOR_A_LARGER_HEAP else {})
 
 
 def election_options(hosts: int) -> dict[str, object]:

@@ -33,7 +33,7 @@ from kestrel.cluster.etcd.members import (
     members_known_to,
 )
 from kestrel.cluster.etcd.retirement import RetiredHosts
-from kestrel.cluster.etcd.server import SERVER_ENV, favour, server_command, server_flags, server_version
+from kestrel.cluster.etcd.server import favour, member_env, server_command, server_flags, server_version
 from kestrel.cluster.etcd.stall import Stall
 from kestrel.cluster.etcd.vouching import Word
 from kestrel.cluster.processes import ProcessRegistry
@@ -315,7 +315,8 @@ class EtcdSupervisor:
             command = server_command(self._registry, options)
             diagnosis.require_upgrade_path(self._disk, server_version(self._config))
             log_start = diagnosis.log_length(self._registry.log_path("etcd"))
-            process = self._registry.start("etcd", command, SERVER_ENV, start_new_session=True)
+            env = member_env(len(self._registry.config.hosts))
+            process = self._registry.start("etcd", command, env, start_new_session=True)
             favour(process.pid)
             self._tend(process, log_start)
 
