@@ -248,6 +248,17 @@ impl Members {
         }
     }
 
+    /// Takes over what `other` knows of etcd's lag, and shares its connections to these members that are answering.
+    pub fn learn_from(&self, other: &Self) {
+        let (lag, links) = (*other.lag.0.lock().unwrap(), other.links.lock().unwrap().clone());
+        *self.lag.0.lock().unwrap() = lag;
+        for (url, link) in other.urls.iter().zip(links).filter(|(_, link)| link.silent_since.is_none()) {
+            if let Some(member) = self.urls.iter().position(|own| own == url) {
+                self.links.lock().unwrap()[member] = link;
+            }
+        }
+    }
+
     /// The words for a member that runs but is of no use. Callers wait longer if they say that etcd seems overloaded.
     fn unready(&self, url: &str, how: &str) -> String {
         let cause = if self.lag.get() >= LAG_MAX / 2 { ", and seems overloaded" } else { "" };

@@ -222,6 +222,11 @@ impl EtcdClient {
         Ok((reply.succeeded(), revision, member, reads.collect()))
     }
 
+    /// Spares a new client the handshakes that `other` has made, and gives a slow etcd as much time as that does.
+    fn learn_from(&self, py: Python<'_>, other: &Self) {
+        self.connections(py).learn_from(&other.connections(py));
+    }
+
     /// Grants a lease, and renews it every `period` seconds until it is lost or dropped.
     fn lease(&self, py: Python<'_>, seconds: i64, period: f64) -> PyResult<Lease> {
         let id = self.send(py, |mut client| async move { client.lease_grant(seconds, None).await })?.id();

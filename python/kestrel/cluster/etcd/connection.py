@@ -177,6 +177,7 @@ def connect_to(config: Config, hosts: Sequence[str], patience: float, fence: Fen
     """A client of just those members of the cluster's own etcd that run on `hosts`."""
     places = [config.host(name) for name in hosts]
     etcd = connect_urls(config, urls := _urls(places), patience, fence)
+    native = etcd.client
     if any(last_address(host.address) != host.address for host in places):
         etcd.client = _FollowsNames(config, places, urls, etcd.client)
     etcd.lease_seconds_min = lease_for_size(config)
@@ -184,8 +185,15 @@ def connect_to(config: Config, hosts: Sequence[str], patience: float, fence: Fen
         etcd.seconders = partial(_relayed, config)
     if len(hosts) > 1:
         each = [host for host in config.hosts.values() if host.name in hosts]
-        etcd.member_clients = cache(lambda: [connect_to(config, [host.name], 0).client for host in each])
+        etcd.member_clients = cache(lambda: [_member_client(config, host, native) for host in each])
     return etcd
+
+
+def _member_client(config: Config, host: Host, elder: _native.EtcdClient) -> _native.EtcdClient:
+    client = connect_to(config, [host.name], 0).client
+    if config.period_scale > 1:  # Every ingest ends with a vote, and hundreds may end together.
+        client.learn_from(elder)
+    return client
 
 
 def connect_urls(config: Config, urls: list[str], patience: float, fence: Fence | None = None) -> Etcd:

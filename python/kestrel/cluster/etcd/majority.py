@@ -48,6 +48,7 @@ Seconders = Callable[[Any], Iterable[Any]]
 class _HasMembers(Protocol):
     ballot: Ballot | None
     seconders: Seconders | None
+    lease_seconds_min: int
 
     def each_member(self) -> Iterator[Self]: ...
 
@@ -88,11 +89,10 @@ def seconded(etcd: Etcd, read: Callable[[Etcd], Answer], own: Answer | None, sub
     if not (seconders := etcd.seconders):
         return answer(etcd, read, own)
     listed, poll = list(etcd.each_member()), _Poll(etcd, read, own)
-    voters = listed
+    # Each further round asks by more ways. In a large cluster the members are more likely busy than out of reach.
+    voters, seconds = listed, max(_ROUND_SECONDS, etcd.lease_seconds_min / 3)
     for number in range(1, _ROUNDS_MAX + 1):
-        if (
-            agreed := poll.round(voters, _SLOW_SECONDS if number == _ROUNDS_MAX else _ROUND_SECONDS)
-        ) is not None:
+        if (agreed := poll.round(voters, _SLOW_SECONDS if number == _ROUNDS_MAX else seconds)) is not None:
             return agreed
         # If the other has a record that it cannot read, then it is the damaged one.
         if len(poll.heard.keys() | poll.garbled) >= _SERVERS_MIN and not poll.is_disputed:

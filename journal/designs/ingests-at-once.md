@@ -1,0 +1,46 @@
+# Hundreds of ingests at once, on an etcd with little time
+
+**The problem.** Among 400 machines, etcd on hosts of one core [collapsed twice](../measurements/where-the-time-goes.md#etcd-collapsed-again) when all ingested at once.
+
+**How we reproduced it.** `bench/ingest_crowd.py WORK 400` gives the three members one core between them. Its stand-ins now have a real node's watches and record, a topology of 400, and six shards each.
+The old code had not ended after 330 s, and 9,194 of the 9,532 slow requests in a member's log were checks, as on the real machines.
+The benchmark had two faults of its own. Its election timeout never reached etcd, and hundreds of threads that waited for the GIL took all the clients' cores. That run had both.
+
+## The feedback
+
+| Change | What it does |
+|---|---|
+| *Strain*: the leisure of a large cluster, times the square of the last answers' lag in seconds, up to one | Puts off a waiting request's checks and probes, the other members' turn, and timeouts. Silence does not raise it, so a member that was well is left as soon as before. |
+| An answered transaction stands for a check | Both need the quorum. A busy client sends none. |
+| A read is sent without a probe | In a large cluster it finds a frozen member 0.3 s later. |
+| The closing vote shares its client's connections and lag, and waits 20 s before it asks by other ways | One handshake fewer, and no census for mere slowness. |
+| Retries against a busy etcd pause for up to 3 s, and a command waits six times `stall_seconds` | Both grow with the cluster. |
+
+**A wrong guess.** We first let strain put off only checks and timeouts, to keep every failover as it was. That still collapsed: in 93 s etcd got 22,766 probes, 15,508 checks and 7,656 new watches from clients that moved, for 4,326 transactions.
+With probes and moves put off too, the first 70 s had 5,074, 5,864 and 438, for 7,481. The price is that a member which was slow and *then* freezes is left up to 11 s later, within a lease of 60.
+
+## The load
+
+**Manifests.** Beyond 32 nodes, a node hears only of its own. The first node of each control host still follows all, since it notes removals.
+
+| Option | Verdict |
+|---|---|
+| Hear of all, but in batches | The bytes stay quadratic. |
+| A watch for each unsealed folder on the disk | Four messages for each holder, and a folder that vanishes early is never missed. |
+| Tell each holder the folder's name | Each then reads the manifest, and a request costs far more than an event. |
+| **The seal writes the manifest to a key of each holder** | Chosen: 12 events for six shards, and 5 for the control hosts, where there were 400. |
+
+A result, or a batch with over 96 holders, is announced to all by name. Deletions reach all by a filtered watch. An earlier release announces nothing, and the collector's next pass finds its manifest. No stored record changed.
+
+**Reads.** An ingest reads all nodes once, where it was three times, and in five requests fewer. That one read stays, since the rule of copies is the strictest of *every* member's.
+So do its two reads of the other uploads' notes, which keep the ring even. Those are still quadratic: about 0.1 GB in all among 400.
+
+**Garbage.** In a profile of the busy members, over a third of the time went to Go's collector, much of it on the stacks of the clients' streams. From 200 hosts they run with `GOGC=400`.
+
+## What is shown
+
+Each run is a single one, on a machine at loads of 200 and more. The changes to the load were counted, but **not timed apart**.
+
+RESULT
+
+**Next.** The closing vote asks three members where two would do. Each keeper of a label reads etcd twice. A node's eleven watches could share one stream.
