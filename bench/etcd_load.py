@@ -35,9 +35,10 @@ SETTLING_SECONDS = 5
 
 
 def for_stand_ins(config: Config, machines: int) -> Config:
-    """The cluster file under another id, with as many hosts as there are machines. They repeat the real ones."""
+    """The cluster file under another id, with as many hosts as there are machines. They have the first one's address."""
     real = list(config.hosts.values())
-    hosts = config.hosts | {f"machine{number}": real[number % MEMBERS] for number in range(MEMBERS, machines)}
+    names = [f"machine{number}" for number in range(MEMBERS, machines)]
+    hosts = config.hosts | {name: dataclasses.replace(real[0], name=name) for name in names}
     return dataclasses.replace(
         config, settings=dataclasses.replace(config.settings, id="stand-ins"), hosts=hosts
     )

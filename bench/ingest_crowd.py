@@ -27,6 +27,7 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 from etcd_load import SETTLING_SECONDS, counters, for_stand_ins, stand_in
 from kestrel import _native
+from kestrel.cluster import config as cluster_file
 from kestrel.cluster import topology
 from kestrel.cluster.config import Config
 from kestrel.cluster.etcd import Session, connect, server
@@ -102,6 +103,7 @@ def crowd(arguments: argparse.Namespace, first: int, start: Barrier, news: "Simp
     """Runs one process's share of the stand-ins, and reports what became of their ingests and leases."""
     sys.setswitchinterval(1)  # Or hundreds of threads that wait for the GIL each wake 200 times a second.
     real = Config.load(arguments.folder)
+    cluster_file.CONTROL_HOSTS = len(real.hosts)  # No stand-in is to be asked as if it were a member.
     config = for_stand_ins(real, arguments.machines)
     connect(config).put(DESIRED_MEMBERS, connect(real).list(DESIRED_MEMBERS)[0].value)
     connect(config).put(topology.KEY, topology_of(real, arguments.machines).encode())

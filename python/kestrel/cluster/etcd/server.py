@@ -30,6 +30,8 @@ _NICENESS = -5
 _ELECTION_MS_MIN, _ELECTION_MS_PER_HOST, _ELECTION_MS_MAX = 1000, 30, 3000
 #: From here on a member's host runs no tasks, or has cores to spare, and so has the memory.
 _HOSTS_FOR_A_LARGER_HEAP = 200
+#: The heap may grow by 400% between collections among 400 hosts, and by less among more. It then takes about a gigabyte.
+_HEAP_GROWTH_PERCENT_HOSTS = 400 * 400
 _SERVER_FLAGS = (
     "--logger=zap",
     "--log-level=warn",
@@ -101,7 +103,8 @@ def favour(session: int) -> None:
 
 def member_env(hosts: int) -> dict[str, str]:
     """Each collection of a member's garbage walks the stacks of all its clients' streams, so among many it collects seldom."""
-    return SERVER_ENV | ({"GOGC": "400"} if hosts >= _HOSTS_FOR_A_LARGER_HEAP else {})
+    growth = min(max(_HEAP_GROWTH_PERCENT_HOSTS // hosts, 100), 400)
+    return SERVER_ENV | ({"GOGC": str(growth)} if hosts >= _HOSTS_FOR_A_LARGER_HEAP else {})
 
 
 def election_options(hosts: int) -> dict[str, object]:
