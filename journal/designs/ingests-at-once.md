@@ -33,14 +33,18 @@ With probes and moves put off too, the first 70 s had 5,074, 5,864 and 438, for 
 A result, or a batch with over 96 holders, is announced to all by name. Deletions reach all by a filtered watch. An earlier release announces nothing, and the collector's next pass finds its manifest. No stored record changed.
 
 **Reads.** An ingest reads all nodes once, where it was three times, and in five requests fewer. That one read stays, since the rule of copies is the strictest of *every* member's.
-So do its two reads of the other uploads' notes, which keep the ring even. Those are still quadratic: about 0.1 GB in all among 400.
+So do its two reads of the other uploads' notes, which keep the ring even. Those are still quadratic: most of the 157 MB below.
 
-**Garbage.** In a profile of the busy members, over a third of the time went to Go's collector, much of it on the stacks of the clients' streams. From 200 hosts they run with `GOGC=400`.
+**Garbage.** In a profile of the busy members, over a third of the time went to Go's collector, much of it on the stacks of the clients' streams. From 200 hosts they run with `GOGC=400`, and above 400 hosts with less.
 
 ## What is shown
 
-Each run is a single one, on a machine at loads of 200 and more. The changes to the load were counted, but **not timed apart**.
+Each run is a single one, on a machine at loads of about 100 and more. The changes to the load were counted, but **not timed apart**.
 
-RESULT
+With all the changes, **all 400 were acknowledged in 77 s, and no lease was lost**. The members used 54 CPU seconds together, and sent 3,803 events and 157 MB. The three hosts' own ingests were small (`--host-rows 10000`).
+The old code has no run with the mended benchmark: its one try had not finished joining after two minutes, when we stopped it.
+
+Two earlier runs collapsed in the closing vote, and lost hundreds of leases. The stand-ins' hosts had the real ones' names, so each vote dialled 400 members where a real one dials five.
+That was the benchmark's third fault, but it shows that thousands of handshakes at once can still bring etcd down. In the second of those runs each member had grown to 1.1 GB.
 
 **Next.** The closing vote asks three members where two would do. Each keeper of a label reads etcd twice. A node's eleven watches could share one stream.
