@@ -30,7 +30,8 @@ With probes and moves put off too, the first 70 s had 5,074, 5,864 and 438, for 
 | Tell each holder the folder's name | Each then reads the manifest, and a request costs far more than an event. |
 | **The seal writes the manifest to a key of each holder** | Chosen: 12 events for six shards, and 5 for the control hosts, where there were 400. |
 
-A result, or a batch with over 96 holders, is announced to all by name. Deletions reach all by a filtered watch. An earlier release announces nothing, and the collector's next pass finds its manifest. No stored record changed.
+A batch with over 96 holders is sent to all in one key, as before. A result, whose commit must stay small, is announced to all by name. Deletions reach all by a filtered watch. An earlier release announces nothing, and the collector's next pass finds its manifest. No stored record changed.
+Each load of the mirror begins a new queue of events. With one queue for all loads, an event from before a restore of the user's own etcd outranked every later one, since the revisions had gone back.
 
 **Reads.** An ingest reads all nodes once, where it was three times, and in five requests fewer. That one read stays, since the rule of copies is the strictest of *every* member's.
 So do its two reads of the other uploads' notes, which keep the ring even. Those are still quadratic: most of the 157 MB below.

@@ -25,10 +25,10 @@ def etcd(cluster):
 
 
 def test_a_transaction_takes_one_branch(etcd):
-    first = etcd.txn([Absent("t/key")], [Put("t/key", {"n": 1})])
-    second = etcd.txn([Absent("t/key")], [Put("t/key", {"n": 2})], [Get("t/", prefix=True)])
+    first = etcd.txn([Absent("one/key")], [Put("one/key", {"n": 1})])
+    second = etcd.txn([Absent("one/key")], [Put("one/key", {"n": 2})], [Get("one/", prefix=True)])
     assert first.succeeded and not second.succeeded
-    assert [(e.key, e.value, e.created) for e in second.reads[0]] == [("t/key", {"n": 1}, first.revision)]
+    assert [(e.key, e.value, e.created) for e in second.reads[0]] == [("one/key", {"n": 1}, first.revision)]
 
 
 def test_a_transaction_holds_to_every_one_of_thousands_of_comparisons(etcd):

@@ -12,7 +12,7 @@ import pytest
 from kestrel import _native
 from kestrel.cluster.catalog import catalog, keys
 from kestrel.cluster.catalog.manifest import DurableFile, Manifest
-from kestrel.cluster.etcd import Etcd, Put
+from kestrel.cluster.etcd import Entry, Etcd, Put
 from kestrel.cluster.repair.own_manifests import OwnManifests
 
 from tests.cluster.conftest import PATIENCE_SECONDS
@@ -120,13 +120,44 @@ def test_a_node_misses_no_manifest_however_it_was_written(server):
         assert has(mirror, "before")
         seal(etcd, "job", ["node"], quietly=False)
         seal(etcd, "wide", ["node", *map(str, range(400))])
+        seal(etcd, "widest-told", ["node", *map(str, range(95))])
         etcd.txn(then=[Put(keys.manifest("of-an-earlier-release"), manifest.encode())], idempotent=True)
         mirror.ask_for("of-an-earlier-release")
-        assert has(mirror, "before", "job", "wide", "of-an-earlier-release")
+        assert has(mirror, "before", "job", "wide", "widest-told", "of-an-earlier-release")
 
         for number in range(20):  # The news of each races with that of its end.
             seal(etcd, f"brief-{number}", ["node"], quietly=bool(number % 2))
             etcd.txn(then=catalog.discard_folder(f"brief-{number}"), idempotent=True)
         etcd.txn(then=catalog.discard_folder("before"), idempotent=True)
         seal(etcd, "last", ["node"])
-        assert has(mirror, "job", "wide", "of-an-earlier-release", "last")
+        assert has(mirror, "job", "wide", "widest-told", "of-an-earlier-release", "last")
+
+
+def test_what_was_heard_before_a_load_does_not_count_after_it(server):
+    """An etcd that is set back uses its revisions again, so what it said before would pass for the latest."""
+    etcd, loads = client_of(server.url), []
+    changes, in_hand, has_reloaded, is_handed_over = etcd.changes, *(threading.Event() for _ in range(3))
+
+    def late_deletion():
+        in_hand.set()
+        assert has_reloaded.wait(PATIENCE_SECONDS)
+        yield True, Entry(keys.manifest("kept"), None, 0, 10**6, 0)
+        is_handed_over.set()
+
+    def interrupted(prefix, *arguments, **options):
+        """One of the first watches has an event in hand when another ends."""
+        if len(loads) > 1 and prefix == keys.news():
+            has_reloaded.set()
+        elif prefix == keys.news():
+            assert in_hand.wait(PATIENCE_SECONDS)
+            return []
+        elif len(loads) == 1 and prefix == keys.MANIFESTS:
+            return [late_deletion()]
+        return changes(prefix, *arguments, **options)
+
+    etcd.changes = interrupted
+    seal(etcd, "kept", ["node"])
+    with contextlib.closing(OwnManifests(etcd, "node", lambda: loads.append(True))) as mirror:
+        assert is_handed_over.wait(PATIENCE_SECONDS)
+        seal(etcd, "next", ["node"])
+        assert has(mirror, "kept", "next")

@@ -107,10 +107,10 @@ def seal_folder(
     """
     encoded = manifest.encode()
     holders = sorted({node for file in manifest.files for node in file.nodes})
-    if quietly and len(holders) <= min(_TOLD_MAX, _NEWS_BYTES_MAX // len(encoded["files"])):
-        news = [Put(keys.news(node), {"folder": folder, "manifest": encoded}) for node in holders]
-    else:
-        news = [Put(keys.news(), {"folder": folder})]
+    room = min(_TOLD_MAX, _NEWS_BYTES_MAX // len(encoded["files"])) if quietly else 0
+    told = map(keys.news, holders) if len(holders) <= room else [keys.news()]
+    # News without the manifest has each node that hears it send a request, which costs etcd far more than an event.
+    news = [Put(key, {"folder": folder} | ({"manifest": encoded} if room else {})) for key in told]
     notes = [Put(keys.known(folder), records), Put(keys.sealed(folder), True), *news]
     return [Put(keys.manifest(folder), encoded), *notes, Delete(keys.writing(folder))]
 

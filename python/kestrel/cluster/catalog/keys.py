@@ -14,7 +14,7 @@ its manifest without being discarded, is not dead but an *orphan*: see `orphans`
     suspended/FOLDER            its job has stopped and may be resumed, and anybody may close it; see `suspension`
     manifests/FOLDER            the durable files and where they were first put; never changes
     news/NODE/                  the last folder that was sealed with files on this node, and its manifest; see `own_manifests`
-    news//                      the last folder that was sealed without such news for each of its holders
+    news//                      the last folder that was sealed without such news for each of its holders, and perhaps its manifest
     sealed/FOLDER               the nodes keep it, though its manifest and its records should go missing
     discarded/FOLDER            kept for ever: it is to be deleted
     copies/FOLDER/FILE          where one file is now, if repair has moved it

@@ -16,6 +16,8 @@ from kestrel.cluster.etcd import Entry, Etcd, Mirror
 from kestrel.errors import KestrelError
 
 Change = tuple[bool, Entry]
+#: It gets the changes of manifests, the folders to ask for, and None once a watch has ended.
+Inbox = queue.SimpleQueue[Change | str | None]
 #: It loads everything again rather than remember more deletions.
 _DELETIONS_MAX = 10_000
 
@@ -25,19 +27,26 @@ class OwnManifests(Mirror):
 
     def __init__(self, etcd: Etcd, node: str, on_change: Callable[[], None] | None = None) -> None:
         self._node = node
-        #: The changes of manifests, the folders to ask for, and None once a watch has ended.
-        self._inbox: queue.SimpleQueue[Change | str | None] = queue.SimpleQueue()
+        self._inbox, self._asking = Inbox(), threading.Lock()
+        #: The folders that `ask_for` has put there. While etcd is away, each would be added again and again.
+        self._wanted: set[str] = set()
         super().__init__(etcd, keys.MANIFESTS, on_change)
 
     def ask_for(self, folder: str) -> None:
-        """Its manifest will be here shortly, if it has one."""
-        self._inbox.put(folder)
+        """Its manifest will be here shortly, if it has one. A load may forget the wish, so repeat it until then."""
+        with self._asking:
+            if folder not in self._wanted:
+                self._wanted.add(folder)
+                self._inbox.put(folder)
 
     def _changes(self, after_revision: int) -> Iterator[list[Change]]:
         """Three watches and the reads come in no order, so only a later revision of a key replaces an earlier one."""
         has_ended, deleted_at = threading.Event(), dict[str, int]()
+        # What the last watches left may be from before a restore, whose revisions would pass for later ones.
+        with self._asking:
+            self._inbox, self._wanted = Inbox(), set()
         for prefix in (keys.news(self._node), keys.news(), keys.MANIFESTS):
-            watch = prefix, after_revision, has_ended
+            watch = prefix, after_revision, self._inbox, has_ended
             threading.Thread(target=self._watch, args=watch, name=f"watch {prefix}", daemon=True).start()
         with contextlib.suppress(Garbled):
             while not (self._closed or has_ended.is_set()) and len(deleted_at) < _DELETIONS_MAX:
@@ -61,6 +70,7 @@ class OwnManifests(Mirror):
             return None
         if not isinstance(item, str):
             return item
+        self._wanted.discard(item)
         try:
             entry = self._etcd.get(keys.manifest(item), fast=True)
         except Garbled:
@@ -71,7 +81,7 @@ class OwnManifests(Mirror):
             return None
         return (False, entry) if entry else None
 
-    def _watch(self, prefix: str, after_revision: int, has_ended: threading.Event) -> None:
+    def _watch(self, prefix: str, after_revision: int, inbox: Inbox, has_ended: threading.Event) -> None:
         try:
             for changes in self._etcd.changes(
                 prefix, after_revision, deletions_only=prefix == keys.MANIFESTS
@@ -80,12 +90,12 @@ class OwnManifests(Mirror):
                     return
                 for is_deleted, entry in changes:
                     if prefix == keys.MANIFESTS:
-                        self._inbox.put((True, entry))
+                        inbox.put((True, entry))
                     elif not is_deleted:
-                        self._inbox.put(_told(entry))
+                        inbox.put(_told(entry))
         finally:
             has_ended.set()
-            self._inbox.put(None)
+            inbox.put(None)
 
 
 def _told(news: Entry) -> Change | str:
