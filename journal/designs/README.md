@@ -84,7 +84,8 @@ Each entry records one decision: the problem, the options with their numbers, th
 | [cheaper-passes](cheaper-passes.md) | What can the stages around the searches save? | An estimated 2 of their 23 µs a point, most of it in `refine` and `complete`. | Yes. |
 | [closing-passes](closing-passes.md) | Where does the time after `match` go? | To uneven second copies and to serial stretches. A silent old connection is now replaced. | Yes. |
 | [owner-stages](owner-stages.md) | Why do the stages after `match` take five times their CPU time? | The slowest machine ends each. They now miss the cache less, and busy nodes take no second copy. | Yes; not yet timed on a cluster. |
-| [shorter-end](shorter-end.md) | How can the stages after `match` be cheaper, or fewer? | They take 0.8 of their CPU time. Groups, and a later second copy, would gain little. | Yes; not yet timed on a cluster. |
+| [shorter-end](shorter-end.md) | How can the stages after `match` be cheaper, or fewer? | They take 0.8 of their CPU time. Groups, and a later second copy, seemed to gain little. | Yes. [Groups were built later](groups.md). |
+| [groups](groups.md) | Which of the closing barriers can go? | `refine` and `measure` run in groups, and a large job with room answers exactly. | Yes; not yet timed on a cluster. |
 
 ## Storage and the cluster
 
