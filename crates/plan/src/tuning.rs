@@ -230,7 +230,7 @@ pub const ADVISED_SAVING_MIN: f64 = 0.1;
 pub const DIRECT_LIMIT_SHARE: f64 = 0.725;
 /// From so many regions on, a barrier waits long enough for its slowest task to be worth exact answers (`journal/designs/groups.md`). Chosen.
 pub const EXACT_ANSWERS_REGIONS_MIN: u32 = 32;
-/// Exact answers take this many times the bytes of rounded ones. Measured on `ledger`.
+/// Exact answers take this many times the bytes of rounded ones. An estimate, from the full load and the two prices of an answer.
 pub const EXACT_ANSWERS_GROWTH: f64 = 1.7;
 /// The replication that must then still be free, beyond the room for lost hosts. Scouts make better use of that much.
 pub const EXACT_ANSWERS_SPARE: f64 = 0.15;
