@@ -23,8 +23,8 @@ impl Ball {
     pub fn matches(&self, squared: f64, point_radius: f32) -> bool {
         let point_radius = f64::from(point_radius);
         let is_within = |radius: f64| squared.sqrt() <= (radius + self.error) * ROUND_UP;
-        self.radius >= 0.0 && is_within(self.radius)
-            || 0.0 < point_radius && point_radius <= self.reverse_radius_max && is_within(point_radius)
+        let counts = (0.0 < point_radius) & (point_radius <= self.reverse_radius_max);
+        (self.radius >= 0.0) & is_within(self.radius) | counts & is_within(point_radius)
     }
 
     /// No point whose own radius is at most `point_radius_max` matches from farther away than this.

@@ -103,10 +103,11 @@ impl Simd for Avx2 {
         halve_ints(a: Ints) -> Ints = _mm256_srai_epi32::<1>(a);
         make_pairs(low: Ints, high: Ints) -> Ints = _mm256_blend_epi16::<0xAA>(low, _mm256_slli_epi32::<16>(high));
         dot_pairs(sums: Ints, a: Ints, b: Ints) -> Ints = opaque(_mm256_add_epi32(sums, _mm256_madd_epi16(a, b)));
-        dot_bytes(sums: Ints, unsigned: Ints, signed: Ints) -> Ints =
+        dot_halves(sums: Ints, unsigned: Ints, signed: Ints) -> Ints =
             opaque(_mm256_add_epi16(sums, _mm256_maddubs_epi16(unsigned, signed)));
         scale_pairs(a: Ints, factors: Ints) -> Ints = _mm256_mulhrs_epi16(a, factors);
         add_pairs(a: Ints, b: Ints) -> Ints = _mm256_add_epi16(a, b);
+        sub_pairs_saturating(a: Ints, b: Ints) -> Ints = _mm256_subs_epi16(a, b);
         min_pairs(a: Ints, b: Ints) -> Ints = _mm256_min_epi16(a, b);
         max_pairs(a: Ints, b: Ints) -> Ints = _mm256_max_epi16(a, b);
         gap_pairs(a: Ints, low: Ints, high: Ints) -> Ints =
@@ -323,15 +324,6 @@ impl Simd for Avx2 {
     fn dot_shorts(self, sums: Shorts, unsigned: Shorts, signed: Shorts) -> Shorts {
         unsafe {
             cast(opaque(_mm256_add_epi16(cast(sums), _mm256_maddubs_epi16(cast(unsigned), cast(signed)))))
-        }
-    }
-
-    #[inline(always)]
-    fn both_below(self, values: [Shorts; 2], limits: [Shorts; 2]) -> u32 {
-        unsafe {
-            let [a, b]: [[__m256i; 2]; 2] = transmute([values, limits]);
-            let both = _mm256_and_si256(_mm256_cmpgt_epi16(b[0], a[0]), _mm256_cmpgt_epi16(b[1], a[1]));
-            opaque_mask(_mm256_movemask_epi8(both)) as u32
         }
     }
 

@@ -101,6 +101,12 @@ impl Simd for Avx512 {
         // The saturating form, because LLVM splits the plain one into a multiply and an add.
         dot_pairs(sums: Ints, a: Ints, b: Ints) -> Ints = _mm512_dpwssds_epi32(sums, a, b);
         dot_bytes(sums: Ints, unsigned: Ints, signed: Ints) -> Ints = _mm512_dpbusd_epi32(sums, unsigned, signed);
+        dot_halves(sums: Ints, unsigned: Ints, signed: Ints) -> Ints =
+            _mm512_add_epi16(sums, _mm512_maddubs_epi16(unsigned, signed));
+        add_pairs(a: Ints, b: Ints) -> Ints = _mm512_add_epi16(a, b);
+        sub_pairs_saturating(a: Ints, b: Ints) -> Ints = _mm512_subs_epi16(a, b);
+        min_pairs(a: Ints, b: Ints) -> Ints = _mm512_min_epi16(a, b);
+        max_pairs(a: Ints, b: Ints) -> Ints = _mm512_max_epi16(a, b);
         scale_pairs(a: Ints, factors: Ints) -> Ints = _mm512_mulhrs_epi16(a, factors);
         gap_pairs(a: Ints, low: Ints, high: Ints) -> Ints =
             _mm512_sub_epi16(a, _mm512_min_epi16(_mm512_max_epi16(a, low), high));
@@ -114,7 +120,6 @@ impl Simd for Avx512 {
         add_shorts(a: Shorts, b: Shorts) -> Shorts;
         max_shorts(a: Shorts, b: Shorts) -> Shorts;
         dot_shorts(sums: Shorts, unsigned: Shorts, signed: Shorts) -> Shorts;
-        both_below(values: [Shorts; 2], limits: [Shorts; 2]) -> u32;
         transpose_shorts(rows: [&Shorts; LANES]) -> [Shorts; LANES];
     }
 
@@ -158,6 +163,12 @@ impl Simd for Avx512 {
             }
             transmute(columns)
         }
+    }
+
+    #[inline(always)]
+    fn halves_at_most(self, a: Ints, b: Ints) -> u32 {
+        let bits = unsafe { _mm512_cmple_epi16_mask(transmute::<Ints, _>(a), transmute::<Ints, _>(b)) };
+        bits & 0xFF00_00FF | bits.swap_bytes() & 0x00FF_FF00
     }
 
     #[inline(always)]

@@ -412,17 +412,23 @@ pub trait Simd: Copy + Send + Sync {
         self.add_ints(sums, products)
     }
 
-    /// `sums` plus the dot product of each half's two unsigned bytes with its two signed ones, which must
-    /// fit an `i16`; the sum wraps. Without [`Simd::NARROW_SUMS`], the same for each lane's four bytes.
+    /// [`Simd::dot_halves`], or without [`Simd::NARROW_SUMS`] the same for each lane's four bytes.
     #[inline(always)]
     fn dot_bytes(self, sums: Ints, unsigned: Ints, signed: Ints) -> Ints {
+        self.dot_halves(sums, unsigned, signed)
+    }
+
+    /// `sums` plus the dot product of each half's two unsigned bytes with its two signed ones, which must
+    /// fit an `i16`; the sum wraps.
+    #[inline(always)]
+    fn dot_halves(self, sums: Ints, unsigned: Ints, signed: Ints) -> Ints {
         let products = each_half(unsigned, signed, |a, b| {
             ((a & 0xFF) * i16::from(b as i8)).wrapping_add((a >> 8 & 0xFF) * (b >> 8))
         });
         each_half(sums, products, i16::wrapping_add)
     }
 
-    /// Each half times its factor over 2¹⁵, rounded to the nearest. No factor is negative.
+    /// Each half times its factor over 2¹⁵, rounded to the nearest. No factor is the least `i16`.
     #[inline(always)]
     fn scale_pairs(self, a: Ints, factors: Ints) -> Ints {
         each_half(a, factors, |a, factor| ((i32::from(a) * i32::from(factor) + (1 << 14)) >> 15) as i16)
@@ -432,6 +438,12 @@ pub trait Simd: Copy + Send + Sync {
     #[inline(always)]
     fn add_pairs(self, a: Ints, b: Ints) -> Ints {
         each_half(a, b, i16::wrapping_add)
+    }
+
+    /// Each half is the nearest `i16` to `a - b`.
+    #[inline(always)]
+    fn sub_pairs_saturating(self, a: Ints, b: Ints) -> Ints {
+        each_half(a, b, i16::saturating_sub)
     }
 
     /// The lesser of each half.
@@ -486,14 +498,6 @@ pub trait Simd: Copy + Send + Sync {
         let product =
             |a: i16, b: i16| ((a & 0xFF) * i16::from(b as i8)).wrapping_add((a >> 8 & 0xFF) * (b >> 8));
         self.add_shorts(sums, Shorts(from_fn(|lane| product(unsigned.0[lane], signed.0[lane]))))
-    }
-
-    /// Two bits for each lane, which are set if both of its values are below their limits.
-    #[inline(always)]
-    fn both_below(self, values: [Shorts; 2], limits: [Shorts; 2]) -> u32 {
-        let is_below = |at: usize, lane: usize| values[at].0[lane] < limits[at].0[lane];
-        (0..LANES)
-            .fold(0, |bits, lane| bits | (3 * u32::from(is_below(0, lane) & is_below(1, lane))) << (2 * lane))
     }
 
     /// Each lane as a float.

@@ -24,6 +24,7 @@ fn every_operation<S: Simd>(simd: S, floats: &[Floats; LANES], ints: [Ints; 3], 
     let halves = (
         simd.halves_at_most(words, x),
         [simd.add_pairs(words, x), simd.min_pairs(words, x), simd.max_pairs(words, x)],
+        [simd.sub_pairs_saturating(simd.add_pairs(words, words), z), simd.dot_halves(z, words, signed)],
         simd.transpose_halves(from_fn(|row| simd.join(&floats[row].0, &floats[8 + row].0[5..]))),
     );
     let for_plans = [simd.fused(a, b, a), simd.div(a, b), simd.if_above(a, b, floats[2], floats[3])];
@@ -74,7 +75,7 @@ fn every_operation<S: Simd>(simd: S, floats: &[Floats; LANES], ints: [Ints; 3], 
     let rows = floats.map(|row| simd.narrow(simd.round(row)));
     let of_shorts = (
         (shorts, simd.widen(shorts[3]), simd.greatest(a), simd.transpose_shorts(rows.each_ref())),
-        simd.both_below([shorts[0], shorts[1]], [shorts[2], simd.splat_word(x.0[0])]),
+        simd.splat_word(x.0[0]),
         (simd.add_shorts(shorts[0], shorts[3]), simd.max_shorts(shorts[0], shorts[3])),
         simd.dot_shorts(shorts[3], shorts[0], bytemuck::cast::<_, [Shorts; 2]>(signed.0)[0]),
     );

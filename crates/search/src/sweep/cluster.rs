@@ -10,7 +10,7 @@
 use super::space::{AXES_MAX, RANGE, Space};
 use crate::layout::Matrix;
 use crate::simd::{
-    Floats, LANES, Lanes, Shorts, Simd, first_lanes, fold_lanes, gather_tile, pair, prefetch_row,
+    Floats, Ints, LANES, Lanes, Shorts, Simd, first_lanes, fold_lanes, gather_tile, pair, prefetch_row,
     specialised, unrolled,
 };
 
@@ -26,6 +26,11 @@ pub(super) const ROUNDING: f32 = 1.0 / (1 << 16) as f32;
 pub(super) const NEVER: f32 = -1e6;
 /// No two images are farther apart than this, so no reach need be longer.
 pub(super) const REACH_MAX: f32 = 4.0 * RANGE as f32;
+
+/// A *tick* is at least this many steps of a cluster's bytes, so no member lies over 5,800 ticks from its centre.
+const TICK_STEPS_MIN: f32 = 1.0 / 32.0;
+/// No reach is over so many ticks, and [`NEVER`] is raised to as many below 0. So a reach and a member's offset add up within an `i16`.
+const REACH_TICKS_MAX: f32 = 24_000.0;
 
 /// A value for each axis, padded with zeros.
 pub(super) type Image = [Floats; AXES_MAX / LANES];
@@ -191,6 +196,10 @@ pub(super) fn raise(rows: &[Shorts], words: usize, count: usize) -> Vec<i32> {
 pub(super) struct Reaches {
     /// Each is [`NEVER`], or from 0 to a little over [`REACH_MAX`].
     pub tiles: Vec<[Floats; 2]>,
+    /// The same to the nearest *tick*, as two [`Shorts`]. [`NEVER`] is less short here, and an abandoned member stays as it was.
+    pub ticks: Vec<Ints>,
+    /// The length of a tick.
+    pub tick: f32,
     /// For each shell, the farthest from the centre that it or any within it reaches.
     pub shells: [Floats; 2],
     /// A typical one of those that are not `NEVER`, or 0. It affects only the speed.
@@ -222,18 +231,21 @@ impl Reaches {
         }
         let total = |lanes| fold_lanes(lanes, |a, b| a + b);
         self.usual = [0, 1].map(|way| total(sums[way]) / total(counts[way]).max(1.0));
+        let longest = self.shells[0].0[0].max(self.shells[1].0[0]);
+        self.tick = (longest / REACH_TICKS_MAX).max(TICK_STEPS_MIN * cluster.scale);
+        let (per_length, least) = (simd.splat(self.tick.recip()), simd.splat(-REACH_TICKS_MAX));
+        self.ticks.resize(self.tiles.len(), Ints::default());
+        for (ticks, reaches) in self.ticks.iter_mut().zip(&self.tiles) {
+            for (ticks, &reaches) in bytemuck::cast_mut::<_, [Shorts; 2]>(ticks).iter_mut().zip(reaches) {
+                *ticks = simd.narrow(simd.round(simd.max(simd.mul(reaches, per_length), least)));
+            }
+        }
     }
 
     /// Whether any member takes part in reverse.
     #[inline(always)]
     pub fn has_reverse(&self) -> bool {
         self.shells[1].0[0] >= 0.0
-    }
-
-    /// Whether a member takes any part.
-    #[inline(always)]
-    pub fn has(&self, member: usize) -> bool {
-        self.tiles[member / LANES].iter().any(|reaches| reaches.0[member % LANES] != NEVER)
     }
 
     /// Takes a member out of all further pairs.

@@ -3,6 +3,7 @@
 use std::borrow::Cow;
 use std::sync::OnceLock;
 
+use bytemuck::cast_slice;
 use rayon::prelude::*;
 
 use super::cluster::{Cluster, NEVER, REACH_MAX, ROUNDING, Reaches, raise};
@@ -21,6 +22,8 @@ const BLOCK_SHARE: f64 = 0.7;
 const BLOCK_PASSES: usize = 3;
 /// A block's scale is at least this share of the median group's. A finer one would only widen the range of `G`.
 const BLOCK_SCALE_SHARE_MIN: f32 = 0.8;
+/// A batch of so many blocks uses most of a group, so it asks for the next while it meets the one in hand.
+const BLOCKS_TO_FETCH_AHEAD: usize = 8;
 /// The most queries of a join whose candidates one thread holds at a time. Each group is fetched from memory once for all of them.
 pub(crate) const SWEPT_AT_ONCE: usize = 16_384;
 
@@ -151,7 +154,8 @@ pub(crate) struct Batch<'a> {
 /// One thread's state, reused from batch to batch.
 pub(crate) struct Sweeper {
     pub(super) sweep: Box<Sweep>,
-    pub(super) reaches: Reaches,
+    /// Those of the group in hand.
+    reaches: Reaches,
 }
 
 impl Default for Sweeper {
@@ -162,7 +166,7 @@ impl Default for Sweeper {
 
 impl Sweeper {
     /// Calls `found` with a query's place in the batch and an entry, once for each pair that matches and for a few
-    /// more. It returns whether it wants further ones for that query. `None` if cancelled.
+    /// more. It returns whether it wants further ones for that query, but may get some even so. `None` if cancelled.
     pub fn run<S: Simd>(
         &mut self,
         simd: S,
@@ -185,28 +189,27 @@ impl Sweeper {
         }
         let longest =
             batch.rows.iter().map(|&row| batch.balls[row as usize].reverse_radius_max).fold(0.0, f64::max);
-        for (number, group) in groups.all.iter().enumerate() {
-            let is_near = |(_, block): &(usize, Block)| {
-                pair::may_meet(simd, block, group, reach(&groups.space, longest))
-            };
-            if !vectorised!(simd, blocks.iter().any(is_near)) {
-                continue;
-            }
+        let is_near = |(_, group): &(usize, &Group)| {
+            let reach_max = reach(&groups.space, longest);
+            vectorised!(simd, blocks.iter().any(|(_, block)| pair::may_meet(simd, block, group, reach_max)))
+        };
+        let near = Vec::from_iter(groups.all.iter().enumerate().filter(is_near));
+        for (place, &(number, group)) in near.iter().enumerate() {
             (!cancelled()).then_some(())?;
+            let (radii, omitted) = (batch.radii.of(number, group), batch.omitted.of(number, group));
             vectorised!(
                 simd,
-                self.load(
-                    simd,
-                    groups,
-                    group,
-                    (batch.radii.of(number, group), longest),
-                    batch.omitted.of(number, group)
-                )
+                set_reaches(simd, &groups.space, group, (radii, longest), omitted, &mut self.reaches)
             );
-            for (first, block) in &mut blocks {
+            let ((next_number, next), shares) = (near[(place + 1) % near.len()], blocks.len());
+            let next_radii = batch.radii.by_group[next_number].get().map_or(&[][..], Vec::as_slice);
+            for (share, (first, block)) in blocks.iter_mut().enumerate() {
+                if shares >= BLOCKS_TO_FETCH_AHEAD {
+                    vectorised!(simd, fetch_share(simd, next, next_radii, share, shares));
+                }
                 let mut found = |pairs: &[[u16; 2]], reaches: &mut Reaches| {
                     for [query, point] in pairs.iter().map(|pair| pair.map(usize::from)) {
-                        if reaches.has(query) && !found(*first + query, group.entries[point]) {
+                        if !found(*first + query, group.entries[point]) {
                             reaches.abandon(query);
                         }
                     }
@@ -216,30 +219,44 @@ impl Sweeper {
         }
         Some(())
     }
+}
 
-    /// Finds the reaches of a group's points. A radius over `longest` counts for no query.
-    #[inline(always)]
-    pub(super) fn load<S: Simd>(
-        &mut self,
-        simd: S,
-        groups: &Groups,
-        group: &Group,
-        (radii, longest): (&[Floats], f64),
-        omitted: &[u16],
-    ) {
-        let (zeros, never, longest) =
-            (simd.splat(0.0), simd.splat(NEVER), simd.splat((longest as f32).next_up()));
-        self.reaches.tiles.clear();
-        for (tile, &radii) in radii.iter().enumerate() {
-            let omitted = omitted.get(tile).copied().unwrap_or(0);
-            let counted = simd.above(radii, zeros) & !simd.above(radii, longest);
-            let reaches =
-                simd.min(simd.mul(radii, simd.splat(groups.space.per_length)), simd.splat(REACH_MAX));
-            let reaches = simd.mul(reaches, simd.splat(1.0 + 2.0 * ROUNDING));
-            self.reaches
-                .tiles
-                .push([simd.select(omitted, never, zeros), simd.select(counted & !omitted, reaches, never)]);
+/// Asks for one of so many `shares` of a group and its radii.
+#[inline(always)]
+fn fetch_share<S: Simd>(simd: S, group: &Group, radii: &[Floats], share: usize, shares: usize) {
+    let all: [&[u8]; 4] = [
+        cast_slice(&group.cluster.tiles),
+        cast_slice(&group.rows),
+        cast_slice(&group.entries),
+        cast_slice(radii),
+    ];
+    for bytes in all {
+        let lines = bytes.len().div_ceil(size_of::<Floats>());
+        for line in lines * share / shares..lines * (share + 1) / shares {
+            simd.prefetch(&bytes[line * size_of::<Floats>()]);
         }
-        self.reaches.close(simd, &group.cluster);
     }
+}
+
+/// Finds the reaches of a group's points. A radius over `longest` counts for no query.
+#[inline(always)]
+pub(super) fn set_reaches<S: Simd>(
+    simd: S,
+    space: &Space,
+    group: &Group,
+    (radii, longest): (&[Floats], f64),
+    omitted: &[u16],
+    reaches: &mut Reaches,
+) {
+    let (zeros, never, longest) =
+        (simd.splat(0.0), simd.splat(NEVER), simd.splat((longest as f32).next_up()));
+    reaches.tiles.resize(radii.len(), Default::default());
+    for (tile, (ways, &radii)) in reaches.tiles.iter_mut().zip(radii).enumerate() {
+        let omitted = omitted.get(tile).copied().unwrap_or(0);
+        let counted = simd.above(radii, zeros) & !simd.above(radii, longest);
+        let lengths = simd.min(simd.mul(radii, simd.splat(space.per_length)), simd.splat(REACH_MAX));
+        let lengths = simd.mul(lengths, simd.splat(1.0 + 2.0 * ROUNDING));
+        *ways = [simd.select(omitted, never, zeros), simd.select(counted & !omitted, lengths, never)];
+    }
+    reaches.close(simd, &group.cluster);
 }

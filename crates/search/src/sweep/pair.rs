@@ -3,8 +3,8 @@
 //! Naively, each query would be tested against each point. Instead:
 //!
 //! 1. Both clusters are projected on the line between their centres, and only the members that may reach the other's front stay.
-//! 2. The points that stay are sorted along the line, into tiles of 16.
-//! 3. Each tile is tested on all axes, against only the queries that reach it. The projections give every term of a squared
+//! 2. The points that stay are sorted along the line, into *strips* of two tiles.
+//! 3. Each strip is tested on all axes, against only the queries that reach it. The projections give every term of a squared
 //!    distance but one product of bytes, so neither side is ever put into the other's frame.
 //!
 //! # What it must find
@@ -32,6 +32,10 @@
 //! The brackets are how far each member is *ahead*, the greatest of some members is their *front*, and the right side is the *gap*.
 //! Any front may stand for the member that is behind it, and so may the bound `|U| + a` of a shell.
 //!
+//! Most members are far behind, so all are first measured in the *ticks* of their [`Reaches`], 16 bits for each. That takes three roundings
+//! of at most half a tick: of the reach, of the factor for a product under 2¹⁵, and of the result. So no member is more than
+//! [`SPARE_TICKS`] farther ahead than it seems. The fronts are found in that way, and so are the tiles that are measured again in floats.
+//!
 //! # The test
 //!
 //! With `c = E + |rest|`, (1) gives `|U − V − W| ≤ (a + c) + b`. For any `t > 0`, the square of that right side is at most
@@ -43,7 +47,11 @@
 //!
 //! The least `G` moves over to `F`, which leaves no `G` negative. Each is then lowered to an `i16`: `G` is cut off and capped, and `F` is rounded
 //! after losing 2, `ROUNDING · size²` and that share of the least `G`. An `F` below the range becomes the least `i16`, which every sum passes.
-//! The product less `G` can wrap only if it is below that range, and so below any `F` that is in it. That lets a needless pair pass, and no more.
+//!
+//! Both ways share one comparison: the product less the forward `G`, against the lesser of the forward `F` and of the reverse `F` plus the
+//! difference of the two `G`. That sum saturates. Above the range, this lowers it. Below the range, it becomes the least `i16`, and
+//! so does the forward `F` of a query whose reverse one has. The left side can wrap only if it is below the range, and so below any
+//! right side that is in it. That lets a needless pair pass, and no more.
 
 use std::borrow::Cow;
 
@@ -53,31 +61,38 @@ use super::cluster::{
 use super::groups::Group;
 use super::space::AXES_MAX;
 use crate::simd::{
-    Floats, Ints, LANES, Lanes, Shorts, Simd, fold_lanes, pair, set_bits, specialised, vectorised,
+    Floats, Ints, LANES, Shorts, Simd, first_lanes, fold_lanes, pair, set_bits, specialised, unrolled,
+    vectorised,
 };
 
 const TILES_MAX: usize = MEMBERS_MAX / LANES;
+/// The points in a strip. A query is fetched once for all of them, which costs about as many instructions as testing 16.
+const STRIP: usize = 2 * LANES;
+const STRIPS_MAX: usize = MEMBERS_MAX / STRIP;
 const WORDS_MAX: usize = AXES_MAX / 2;
 /// So many of a group's shells are projected before any query is.
 const OUTER_SHELLS: usize = 4;
+/// So many words of a strip fit the registers of AVX2, beside the sums.
+const HELD_WORDS: usize = 4;
 /// A projection asks for its tiles so far ahead.
 const TILES_AHEAD: usize = 6;
-/// Points are sorted into so many steps along the line.
-const BUCKETS: usize = 32;
+/// Over three roundings of half a tick, with room for those of the floats around them.
+const SPARE_TICKS: f32 = 2.0;
+/// Points are sorted into at most so many steps along the line, with about so many points in each.
+const BUCKETS_MAX: usize = 128;
+const POINTS_PER_BUCKET: usize = 8;
 /// They are sorted for a query that has this share of the usual forward reach.
 const USUAL_SHARE: f32 = 0.9;
 /// The cap on `G`, under which few sums wrap.
 const HANDICAP_MAX: f32 = 24_000.0;
 
 /// Room for a value of each member, and for what [`Simd::compress`] writes past the last.
-type List = [i32; MEMBERS_MAX + LANES];
+type List = [i32; MEMBERS_MAX + STRIP];
 
-/// Where more than one test in so many is a hit, a branch for hits costs more than storing every result.
-const TESTS_PER_COMMON_HIT: usize = 40;
 /// Pairs are handed over once there are so many.
 const PAIRS_MAX: usize = 512;
 /// They are never more than this.
-pub(super) const PAIRS_ROOM: usize = PAIRS_MAX + LANES;
+pub(super) const PAIRS_ROOM: usize = PAIRS_MAX + STRIP;
 
 /// A cluster in the role of the queries.
 pub(super) struct Block<'a> {
@@ -93,30 +108,30 @@ pub(super) type Found<'a> = &'a mut dyn FnMut(&[[u16; 2]], &mut Reaches);
 /// One thread's room for a sweep.
 #[derive(Clone, Copy, bytemuck::Zeroable)]
 pub(super) struct Sweep {
-    /// The words of `L`, raised.
-    line: [Shorts; WORDS_MAX],
-    /// How far each query is ahead, in each way, and each point.
-    ahead: [[[Floats; 2]; TILES_MAX]; 2],
-    /// The dot product of each query's bytes with `L`.
-    along: [Shorts; TILES_MAX],
-    /// Tiles that have a member which stays, each above its mask.
-    marked: [u32; TILES_MAX + 1],
+    /// The words of `L`, raised and in both halves.
+    line: [i32; WORDS_MAX],
+    /// The dot product of each query's bytes with `L`, and of each point's.
+    along: [[Shorts; TILES_MAX]; 2],
+    /// The tiles of one side that may have a member which stays.
+    marked: [u8; TILES_MAX],
     /// The points that stay, each below its bucket, and then in their order.
     chosen: List,
     order: List,
-    /// The reverse reach of each of those.
+    /// The reverse reaches of the points' marked tiles.
     radii: [Floats; TILES_MAX],
-    /// For each of their tiles, `−G` in each way, and the fronts of it and all later ones.
-    credits: [[Floats; 2]; TILES_MAX],
-    fronts: [[f32; 2]; TILES_MAX + 1],
-    /// Those tiles, as [`Cluster::tiles`] has them but without norms.
-    tiles: [Shorts; TILES_MAX * (WORDS_MAX + 1) + 2 * LANES],
-    /// The queries that reach the tile in hand, and how far each is ahead.
+    /// For each strip, `−G` of both its tiles in each way, and the fronts of it and all later ones.
+    credits: [[[Floats; 2]; 2]; STRIPS_MAX],
+    fronts: [[f32; 2]; STRIPS_MAX + 1],
+    /// The strips, each with two of [`Cluster::tiles`] side by side, but without norms.
+    strips: [Ints; STRIPS_MAX * (WORDS_MAX + 1) + 1],
+    /// The queries that reach the strip in hand, and how far each is ahead.
     active: [List; 3],
     /// For each query, `F` in each way, in both halves.
     limits: [[Ints; TILES_MAX]; 2],
-    /// Queries that have passed with some point of the tile in hand, and the lanes that failed.
-    hits: [[u32; 2]; MEMBERS_MAX],
+    /// For each active query, the points of the strip in hand that have passed, as [`Simd::halves_at_most`] tells them.
+    passed: [Ints; TILES_MAX],
+    /// The places of the active queries with which some have.
+    hits: List,
     pairs: [[u16; 2]; PAIRS_ROOM],
 }
 
@@ -130,6 +145,31 @@ struct Line {
     /// `c`, with its rounding.
     slack: f32,
     size: f32,
+}
+
+/// One cluster of a meeting, as it lies along the line.
+#[derive(Clone, Copy)]
+struct Side<'a> {
+    cluster: &'a Cluster,
+    reaches: &'a Reaches,
+    /// How far a member is ahead for each 1 of its dot product with `L`.
+    per_dot: f32,
+}
+
+impl Side<'_> {
+    /// The same in ticks, times 2¹⁵, in every half. `L` is at least 89 long, so that is under 12,000.
+    #[inline(always)]
+    fn ticks_per_dot<S: Simd>(self, simd: S) -> Ints {
+        let factor = simd.round(simd.splat(self.per_dot / self.reaches.tick * 32_768.0));
+        simd.make_pairs(factor, factor)
+    }
+
+    /// How far the members of a tile are ahead in each way, given their dot products.
+    #[inline(always)]
+    fn ahead<S: Simd>(self, simd: S, tile: usize, along: Floats) -> [Floats; 2] {
+        let ([forward, reverse], per_dot) = (self.reaches.tiles[tile], simd.splat(self.per_dot));
+        [simd.mul_add(along, per_dot, forward), simd.mul_add(along, per_dot, reverse)]
+    }
 }
 
 /// What (3) needs beside the members' own values.
@@ -171,40 +211,46 @@ impl Sweep {
         found: Found,
     ) {
         specialised!(words in [8, 10, 12], {
-            let Some(([query_tiles, point_tiles], fronts)) =
-                self.project_both::<S, WAYS>(simd, words, line, block, (group, reaches))
-            else {
+            let per_dot = line.norm.sqrt().recip();
+            let queries = Side { cluster: &block.cluster, reaches: &block.reaches, per_dot: per_dot * block.cluster.scale };
+            let points = Side { cluster: &group.cluster, reaches, per_dot: -per_dot * group.cluster.scale };
+            let Some(([query_tiles, point_tiles], fronts)) = self.project_both::<S, WAYS>(simd, words, line.gap, queries, points) else {
                 return;
             };
-            let count = self.sort_points::<S, WAYS>(simd, point_tiles, line.gap, fronts, USUAL_SHARE * block.reaches.usual[0], (&group.rows, (words + 2).div_ceil(LANES)));
+            let usual = USUAL_SHARE * block.reaches.usual[0];
+            let count = self.sort_points::<S, WAYS>(simd, words, (points, point_tiles), (line.gap, fronts), usual, &group.rows);
             if count == 0 {
                 return;
             }
             let t = ((block.reaches.usual[1] + line.slack) / reaches.usual[1].max(SCALE_MIN)).clamp(1e-3, 1e3);
             let terms = Terms { line, per_square: 0.5 / (block.cluster.scale * group.cluster.scale), t };
-            let best = self.make_tiles::<S, WAYS>(simd, words, count, terms, (group, reaches));
-            let mut active = self.list_queries::<S, WAYS>(simd, words, query_tiles, terms, best, block);
-            let (mut pairs, mut hits_are_common) = (0, false);
-            for tile in 0..count.div_ceil(LANES) {
+            let best = self.make_strips::<S, WAYS>(simd, words, count, terms, group);
+            let mut active = self.list_queries::<S, WAYS>(simd, words, (queries, query_tiles), terms, best);
+            // A test is so long that few of its own loads would be under way at once.
+            for &query in &self.active[2][..active] {
+                let row = block.raised.as_ptr().wrapping_add(query as usize * words);
+                simd.prefetch(row);
+                simd.prefetch(row.wrapping_add(words - 1));
+            }
+            let mut pairs = 0;
+            for strip in 0..count.div_ceil(STRIP) {
                 if active == 0 {
                     break;
                 }
-                let hits = match hits_are_common {
-                    true => self.test::<S, WAYS, true>(simd, words, tile, active, best, &block.raised),
-                    false => self.test::<S, WAYS, false>(simd, words, tile, active, best, &block.raised),
-                };
-                hits_are_common = hits * TESTS_PER_COMMON_HIT > active + TESTS_PER_COMMON_HIT;
-                for &[query, failed] in &self.hits[..hits] {
-                    let places = set_bits(!failed & 0x5555_5555).map(|bit| tile * LANES + bit / 2);
-                    for place in places.take_while(|&place| place < count) {
+                self.test::<S, WAYS>(simd, words, strip, active, best, &block.raised);
+                for hit in 0..self.list_hits(simd, active) {
+                    let at = self.hits[hit] as usize % MEMBERS_MAX;
+                    let (query, passed) = (self.active[2][at], self.passed[at / LANES].0[at % LANES] as u32);
+                    for bit in set_bits(passed & 0xFF00_00FF | passed.swap_bytes() & 0x00FF_FF00) {
+                        let place = strip * STRIP + bit;
                         self.pairs[pairs] = [query as u16, self.order[place] as u16];
-                        pairs += 1;
+                        pairs += usize::from(place < count);
                     }
                     if pairs >= PAIRS_MAX {
                         found(&self.pairs[..std::mem::take(&mut pairs)], &mut block.reaches);
                     }
                 }
-                active = self.keep_reaching::<S, WAYS>(simd, active, needed(line.gap, self.fronts[tile + 1]));
+                active = self.keep_reaching::<S, WAYS>(simd, active, needed(line.gap, self.fronts[strip + 1]));
             }
             if pairs > 0 {
                 found(&self.pairs[..pairs], &mut block.reaches);
@@ -253,7 +299,7 @@ impl Sweep {
         }
         for (word, &bytes) in self.line[..words].iter_mut().zip(raised.as_chunks().0) {
             let both = i32::from(u16::from_le_bytes(bytes));
-            *word = simd.splat_word(pair(both, both));
+            *word = pair(both, both);
         }
         let norm = total(norms);
         Some(Line {
@@ -272,71 +318,74 @@ impl Sweep {
         &mut self,
         simd: S,
         words: usize,
-        line: Line,
-        block: &Block,
-        (group, reaches): (&Group, &Reaches),
+        gap: f32,
+        queries: Side,
+        points: Side,
     ) -> Option<([usize; 2], [[f32; 2]; 2])> {
-        let (queries, points) = ((&*block.cluster, &block.reaches), (&group.cluster, reaches));
-        let per_dot = line.norm.sqrt().recip();
-        let outer = group.cluster.shell_start(OUTER_SHELLS);
-        let seen = self.project::<S, WAYS, 1>(simd, words, points, -per_dot, 0..outer, [NEVER; 2]);
-        let bound = [0, 1].map(|way| seen[way].max(reaches.shells[way].0[OUTER_SHELLS]));
-        let query_tiles = tiles_reaching::<S, WAYS>(simd, queries, needed(line.gap, bound));
-        let front = self.project::<S, WAYS, 0>(simd, words, queries, per_dot, 0..query_tiles, [NEVER; 2]);
-        let least = needed(line.gap, front);
+        let outer = points.cluster.shell_start(OUTER_SHELLS);
+        let seen = self.project::<S, WAYS, 1>(simd, words, points, 0..outer);
+        let bound = farther(seen, points.reaches.shells.map(|shells| shells.0[OUTER_SHELLS]));
+        let query_tiles = tiles_reaching::<S, WAYS>(simd, queries, needed(gap, bound));
+        let front = self.project::<S, WAYS, 0>(simd, words, queries, 0..query_tiles);
+        let least = needed(gap, front);
         let point_tiles = tiles_reaching::<S, WAYS>(simd, points, least).max(outer);
-        let seen = self.project::<S, WAYS, 1>(simd, words, points, -per_dot, outer..point_tiles, seen);
+        let seen = farther(seen, self.project::<S, WAYS, 1>(simd, words, points, outer..point_tiles));
         (seen[0] > least[0] || seen[1] > least[1]).then_some(([query_tiles, point_tiles], [front, seen]))
     }
 
-    /// Finds how far ahead some tiles of a side are, and returns the front of those and of `front`.
+    /// Finds the dot products of some tiles of a side with `L`, and returns a bound on their front.
     #[inline(always)]
     fn project<S: Simd, const WAYS: usize, const SIDE: usize>(
         &mut self,
         simd: S,
         words: usize,
-        (cluster, reaches): (&Cluster, &Reaches),
-        per_dot: f32,
+        side: Side,
         tiles: std::ops::Range<usize>,
-        front: [f32; 2],
     ) -> [f32; 2] {
+        if tiles.is_empty() {
+            return [NEVER; 2];
+        }
+        // A copy that no store can touch stays in registers.
+        let (mut line, stride) = ([Shorts::default(); WORDS_MAX], words + 2);
+        unrolled!(at in words, line[at] = simd.splat_word(self.line[at]));
         let (factor, mut front) =
-            (simd.splat(per_dot * cluster.scale), [simd.splat(front[0]), simd.splat(front[1])]);
-        let (line, stride) = (&self.line[..words], words + 2);
-        let inputs =
-            cluster.tiles[tiles.start * stride..].chunks_exact(stride).zip(&reaches.tiles[tiles.clone()]);
-        let outputs = self.ahead[SIDE][tiles.start..].iter_mut().zip(&mut self.along[tiles.start..]);
-        for ((tile, reaches), (ahead, kept)) in inputs.zip(outputs) {
+            (side.ticks_per_dot(simd), simd.splat_int(pair(i16::MIN.into(), i16::MIN.into())));
+        let inputs = side.cluster.tiles[tiles.start * stride..]
+            .chunks_exact(stride)
+            .zip(&side.reaches.ticks[tiles.clone()]);
+        for ((tile, &reaches), along) in inputs.zip(&mut self.along[SIDE][tiles.start..]) {
             for line in (0..stride).step_by(2) {
                 simd.prefetch(tile.as_ptr().wrapping_add(TILES_AHEAD * stride + line));
             }
-            let along = dots(simd, tile[words], |at| line[at], &tile[..words]);
-            if SIDE == 0 {
-                *kept = along;
-            }
-            let along = simd.widen(along);
-            for way in 0..WAYS {
-                ahead[way] = simd.mul_add(along, factor, reaches[way]);
-                front[way] = simd.max(front[way], ahead[way]);
-            }
+            *along = dots(simd, tile[words], |at| line[at], &tile[..words]);
+            front = simd.max_pairs(front, ticks_ahead(simd, *along, factor, reaches));
         }
-        [simd.greatest(front[0]), simd.greatest(front[1])]
+        let mut lengths = [NEVER; 2];
+        for (length, front) in lengths.iter_mut().zip(bytemuck::cast::<_, [Shorts; 2]>(front)).take(WAYS) {
+            *length = (simd.greatest(simd.widen(front)) + SPARE_TICKS) * side.reaches.tick;
+        }
+        lengths
     }
 
-    /// Lists those of a side's first `tiles` in which a member is more than `least` ahead, and counts them.
+    /// Lists those of a side's first `tiles` in which a member may be more than `least` ahead, and counts them.
     #[inline(always)]
-    fn mark<S: Simd, const WAYS: usize>(
+    fn mark<S: Simd, const WAYS: usize, const SIDE: usize>(
         &mut self,
         simd: S,
-        side: usize,
-        tiles: usize,
+        (side, tiles): (Side, usize),
         least: [f32; 2],
     ) -> usize {
-        let mut count = 0;
-        for (ahead, tile) in self.ahead[side][..tiles].iter().zip(0..) {
-            let mask = either_above::<S, WAYS>(simd, *ahead, least);
-            self.marked[count % TILES_MAX] = tile << 16 | u32::from(mask);
-            count += usize::from(mask != 0);
+        let mut limits = [Shorts([i16::MAX; LANES]); 2];
+        for (limits, least) in limits.iter_mut().zip(least).take(WAYS) {
+            // The cast saturates, and may round up by under 1.
+            *limits = Shorts([(least / side.reaches.tick - SPARE_TICKS - 1.0) as i16; LANES]);
+        }
+        let (factor, limits, mut count) = (side.ticks_per_dot(simd), bytemuck::cast(limits), 0);
+        for (tile, (&along, &reaches)) in
+            self.along[SIDE].iter().zip(&side.reaches.ticks[..tiles]).enumerate()
+        {
+            self.marked[count % TILES_MAX] = tile as u8;
+            count += usize::from(simd.halves_at_most(limits, ticks_ahead(simd, along, factor, reaches)) != 0);
         }
         count
     }
@@ -346,99 +395,124 @@ impl Sweep {
     fn sort_points<S: Simd, const WAYS: usize>(
         &mut self,
         simd: S,
-        tiles: usize,
-        gap: f32,
-        [queries, points]: [[f32; 2]; 2],
+        words: usize,
+        (side, tiles): (Side, usize),
+        (gap, [queries, points]): (f32, [[f32; 2]; 2]),
         usual: f32,
-        (rows, width): (&[Shorts], usize),
+        rows: &[Shorts],
     ) -> usize {
         let (least, mut count) = (needed(gap, queries), 0);
         let (first, last) = ((points[0] + usual).max(points[1]), (least[0] + usual).min(least[1]));
-        let per_length = simd.splat(BUCKETS as f32 / (first - last).max(SCALE_MIN));
-        let marked = self.mark::<S, WAYS>(simd, 1, tiles, least);
-        for &marked in &self.marked[..marked] {
-            let (tile, mask) = ((marked >> 16) as usize % TILES_MAX, marked as u16);
-            let [forward, reverse] = self.ahead[1][tile];
+        let per_length = simd.splat(BUCKETS_MAX as f32 / (first - last).max(SCALE_MIN));
+        let marked = self.mark::<S, WAYS, 1>(simd, (side, tiles), least);
+        for tile in self.marked[..marked].iter().map(|&tile| usize::from(tile)) {
+            let ahead @ [forward, reverse] = side.ahead(simd, tile, simd.widen(self.along[1][tile]));
+            let mask = either_above::<S, WAYS>(simd, ahead, least);
             let forward = simd.add(forward, simd.splat(usual));
             let behind =
                 simd.sub(simd.splat(first), if WAYS == 1 { forward } else { simd.max(forward, reverse) });
             let buckets =
-                simd.truncate(simd.min(simd.mul(behind, per_length), simd.splat(BUCKETS as f32 - 1.0)));
+                simd.truncate(simd.min(simd.mul(behind, per_length), simd.splat(BUCKETS_MAX as f32 - 1.0)));
             let members = simd.add_ints(Ints::INDICES, simd.splat_int((tile * LANES) as i32));
             simd.compress(mask, simd.make_pairs(members, buckets), &mut self.chosen[count..]);
             count += mask.count_ones() as usize;
+            if WAYS == 2 {
+                self.radii[tile] = side.reaches.tiles[tile][1];
+            }
         }
-        // A counting sort. Odd and even places count apart, so that fewer increments wait for each other.
-        let bucket = |place: usize, entry: i32| (entry >> 16) as usize % BUCKETS * 2 + place % 2;
-        let (mut starts, mut end) = ([0u32; 2 * BUCKETS], 0);
-        for (place, &entry) in self.chosen[..count].iter().enumerate() {
-            starts[bucket(place, entry)] += 1;
-            simd.prefetch(rows.as_ptr().wrapping_add((entry & 0xFFFF) as usize * width));
-        }
-        for start in &mut starts {
-            (*start, end) = (end, end + *start);
-        }
-        for (place, &entry) in self.chosen[..count].iter().enumerate() {
-            let start = &mut starts[bucket(place, entry)];
-            self.order[*start as usize % MEMBERS_MAX] = entry & 0xFFFF;
-            *start += 1;
+        if count <= STRIP {
+            self.order[..STRIP].copy_from_slice(&self.chosen[..STRIP]);
+        } else {
+            self.count_into_order(simd, count, (rows, (words + 2).div_ceil(LANES)));
         }
         let last = self.order[count.saturating_sub(1)];
-        self.order[count..][..LANES].fill(last);
+        self.order[count..][..STRIP].fill(last);
         count
     }
 
-    /// Makes tiles of the first `count` points in order, and returns the greatest `−G` in each way.
+    /// A counting sort of the first `count` chosen points. It also asks for their `rows`, each of which has so many parts.
     #[inline(always)]
-    fn make_tiles<S: Simd, const WAYS: usize>(
+    fn count_into_order<S: Simd>(&mut self, simd: S, count: usize, (rows, width): (&[Shorts], usize)) {
+        let buckets = (count / POINTS_PER_BUCKET).next_power_of_two().min(BUCKETS_MAX);
+        let (shift, chosen) = (16 + (BUCKETS_MAX / buckets).ilog2(), &self.chosen[..count]);
+        let bucket = |entry: i32| (entry >> shift) as usize % BUCKETS_MAX;
+        let (mut starts, mut end) = ([0u32; BUCKETS_MAX], 0);
+        for &entry in chosen {
+            starts[bucket(entry)] += 1;
+            simd.prefetch(rows.as_ptr().wrapping_add(usize::from(entry as u16) * width));
+        }
+        for start in &mut starts[..buckets] {
+            (*start, end) = (end, end + *start);
+        }
+        for &entry in chosen {
+            let start = &mut starts[bucket(entry)];
+            self.order[*start as usize % MEMBERS_MAX] = entry;
+            *start += 1;
+        }
+    }
+
+    /// Makes strips of the first `count` points in order, and returns the greatest `−G` in each way.
+    #[inline(always)]
+    fn make_strips<S: Simd, const WAYS: usize>(
         &mut self,
         simd: S,
         words: usize,
         count: usize,
         terms: Terms,
-        (group, reaches): (&Group, &Reaches),
+        group: &Group,
     ) -> [f32; 2] {
         let (Terms { line, per_square, t }, scale) = (terms, group.cluster.scale);
-        let (tiles, width) = (count.div_ceil(LANES), (words + 2).div_ceil(LANES));
-        let order = &self.order.as_chunks::<LANES>().0[..tiles];
-        for (Lanes(radii), members) in self.radii.iter_mut().zip(order).filter(|_| WAYS == 2) {
-            for (radius, &member) in radii.iter_mut().zip(members) {
-                *radius = reaches.tiles[member as usize / LANES][1].0[member as usize % LANES];
-            }
-        }
+        let (strips, width) = (count.div_ceil(STRIP), (words + 2).div_ceil(LANES));
         let (of_norm, of_along) = (-scale * scale * per_square, -2.0 * line.step * scale * per_square);
         let (to_length, mut best) = (simd.splat(-scale / line.norm.sqrt()), [simd.splat(f32::MIN); 2]);
-        for (number, members) in order.iter().enumerate() {
-            let tile = &mut self.tiles[number * (words + 1)..][..words + 2];
-            for (part, columns) in tile.chunks_mut(LANES).enumerate() {
-                let mut rows = [&group.rows[0]; LANES];
-                for (row, &member) in rows.iter_mut().zip(members) {
-                    *row = &group.rows[member as usize * width + part];
+        let (all_radii, all_rows): (&[f32; MEMBERS_MAX], _) =
+            (bytemuck::cast_ref(&self.radii), &group.rows[..]);
+        for (number, members) in self.order.as_chunks::<STRIP>().0[..strips].iter().enumerate() {
+            let strip: &mut [[Shorts; 2]] =
+                bytemuck::cast_slice_mut(&mut self.strips[number * (words + 1)..][..words + 2]);
+            // The reverse credits begin as the reverse reaches.
+            let [forward, reverse] = &mut self.credits[number];
+            for (half, members) in members.as_chunks::<LANES>().0.iter().enumerate() {
+                for (part, columns) in strip.chunks_mut(LANES).enumerate() {
+                    let mut rows = [&all_rows[0]; LANES];
+                    for (lane, &entry) in members.iter().enumerate() {
+                        let member = entry as usize % MEMBERS_MAX;
+                        rows[lane] = &all_rows[member * width + part];
+                        if WAYS == 2 && part == 0 {
+                            reverse[half].0[lane] = all_radii[member];
+                        }
+                    }
+                    for (column, turned) in columns.iter_mut().zip(simd.transpose_shorts(rows)) {
+                        column[half] = turned;
+                    }
                 }
-                let count = columns.len();
-                columns.copy_from_slice(&simd.transpose_shorts(rows)[..count]);
             }
-            let along = simd.widen(dots(simd, tile[words], |at| self.line[at], &tile[..words]));
-            let ahead = simd.mul(along, to_length);
-            let forward = simd.mul_add(
-                simd.widen(tile[words + 1]),
-                simd.splat(of_norm),
-                simd.mul(along, simd.splat(of_along)),
-            );
-            self.fronts[number] = [simd.greatest(ahead), NEVER];
-            (self.credits[number][0], best[0]) = (forward, simd.max(best[0], forward));
-            if WAYS == 2 {
-                self.fronts[number][1] = simd.greatest(simd.add(ahead, self.radii[number]));
-                let radii = simd.max(self.radii[number], simd.splat(0.0));
-                let reverse =
-                    simd.mul_add(simd.mul(radii, radii), simd.splat((1.0 + t) * per_square), forward);
-                (self.credits[number][1], best[1]) = (reverse, simd.max(best[1], reverse));
+            let columns: &[Ints] = &self.strips[number * (words + 1)..][..words + 2];
+            let mut along = columns[words];
+            unrolled!(at in words, along = simd.dot_halves(along, simd.splat_int(self.line[at]), columns[at]));
+            let [along, norms]: [[Shorts; 2]; 2] = bytemuck::cast([along, columns[words + 1]]);
+            let mut fronts = [simd.splat(NEVER); 2];
+            for half in 0..2 {
+                let along = simd.widen(along[half]);
+                let ahead = simd.mul(along, to_length);
+                let credit = simd.mul(along, simd.splat(of_along));
+                forward[half] = simd.mul_add(simd.widen(norms[half]), simd.splat(of_norm), credit);
+                (fronts[0], best[0]) = (simd.max(fronts[0], ahead), simd.max(best[0], forward[half]));
+                if WAYS == 2 {
+                    fronts[1] = simd.max(fronts[1], simd.add(ahead, reverse[half]));
+                    let radii = simd.max(reverse[half], simd.splat(0.0));
+                    let of_square = simd.splat((1.0 + t) * per_square);
+                    reverse[half] = simd.mul_add(simd.mul(radii, radii), of_square, forward[half]);
+                    best[1] = simd.max(best[1], reverse[half]);
+                }
             }
+            self.fronts[number] =
+                [simd.greatest(fronts[0]), if WAYS == 2 { simd.greatest(fronts[1]) } else { NEVER }];
         }
         let mut later = [NEVER; 2];
-        self.fronts[tiles] = later;
-        for fronts in self.fronts[..tiles].iter_mut().rev() {
-            later = [0, 1].map(|way| if fronts[way] > later[way] { fronts[way] } else { later[way] });
+        self.fronts[strips] = later;
+        for fronts in self.fronts[..strips].iter_mut().rev() {
+            later = farther(*fronts, later);
             *fronts = later;
         }
         [simd.greatest(best[0]), simd.greatest(best[1])]
@@ -450,45 +524,49 @@ impl Sweep {
         &mut self,
         simd: S,
         words: usize,
-        tiles: usize,
+        (side, tiles): (Side, usize),
         terms: Terms,
         best: [f32; 2],
-        block: &Block,
     ) -> usize {
-        let (Terms { line, per_square, t }, scale) = (terms, block.cluster.scale);
+        let (Terms { line, per_square, t }, scale) = (terms, side.cluster.scale);
         let (of_norm, of_along) = (scale * scale * per_square, -2.0 * line.step * scale * per_square);
         let shared =
             (line.step * line.step * line.norm - ROUNDING * line.size * line.size) * per_square - 2.0;
         let starts = best.map(|best| shared - best - ROUNDING * best.abs());
         let of_reach = [-per_square, -(1.0 + t.recip()) * per_square];
-        let (marked, mut count) = (self.mark::<S, WAYS>(simd, 0, tiles, needed(line.gap, self.fronts[0])), 0);
-        for &marked in &self.marked[..marked] {
-            let (tile, mask) = ((marked >> 16) as usize % TILES_MAX, marked as u16);
-            let norms = simd.widen(block.cluster.tiles[tile * (words + 2) + words + 1]);
-            let along = simd.mul(simd.widen(self.along[tile]), simd.splat(of_along));
-            let own = simd.mul_add(norms, simd.splat(of_norm), along);
+        let least = needed(line.gap, self.fronts[0]);
+        let (marked, mut count) = (self.mark::<S, WAYS, 0>(simd, (side, tiles), least), 0);
+        for tile in self.marked[..marked].iter().map(|&tile| usize::from(tile)) {
+            let along = simd.widen(self.along[0][tile]);
+            let ahead = side.ahead(simd, tile, along);
+            let mask = either_above::<S, WAYS>(simd, ahead, least);
+            let norms = simd.widen(side.cluster.tiles[tile * (words + 2) + words + 1]);
+            let own = simd.mul_add(norms, simd.splat(of_norm), simd.mul(along, simd.splat(of_along)));
             simd.compress_numbers(mask, (tile * LANES) as i32, &mut self.active[2][count..]);
-            for way in 0..WAYS {
-                simd.compress(mask, self.ahead[0][tile][way].as_ints(), &mut self.active[way][count..]);
+            let mut limits = [simd.splat(0.0); 2];
+            for (way, limits) in limits.iter_mut().enumerate().take(WAYS) {
+                simd.compress(mask, ahead[way].as_ints(), &mut self.active[way][count..]);
                 let reach = simd
-                    .max(simd.add(block.reaches.tiles[tile][way], simd.splat(line.slack)), simd.splat(0.0));
-                let limits = simd.mul_add(
-                    simd.mul(reach, reach),
-                    simd.splat(of_reach[way]),
-                    simd.add(own, simd.splat(starts[way])),
-                );
-                let limits =
-                    simd.round(simd.min(simd.max(limits, simd.splat(-32_768.0)), simd.splat(32_767.0)));
-                self.limits[way][tile] = simd.make_pairs(limits, limits);
+                    .max(simd.add(side.reaches.tiles[tile][way], simd.splat(line.slack)), simd.splat(0.0));
+                let start = simd.add(own, simd.splat(starts[way]));
+                *limits = simd.mul_add(simd.mul(reach, reach), simd.splat(of_reach[way]), start);
+            }
+            let least = simd.splat(i16::MIN.into());
+            if WAYS == 2 {
+                limits[0] = simd.if_above(limits[1], least, limits[0], least);
+            }
+            for (&limits, kept) in limits.iter().zip(&mut self.limits).take(WAYS) {
+                let limits = simd.round(simd.min(simd.max(limits, least), simd.splat(i16::MAX.into())));
+                kept[tile] = simd.make_pairs(limits, limits);
             }
             count += mask.count_ones() as usize;
         }
         count
     }
 
-    /// Tests a tile against the first `active` queries, whose words are `raised`, and counts the hits.
+    /// Tests a strip against the first `active` queries, whose words are `raised`.
     #[inline(always)]
-    fn test<S: Simd, const WAYS: usize, const HITS_ARE_COMMON: bool>(
+    fn test<S: Simd, const WAYS: usize>(
         &mut self,
         simd: S,
         words: usize,
@@ -496,37 +574,46 @@ impl Sweep {
         active: usize,
         best: [f32; 2],
         raised: &[i32],
-    ) -> usize {
-        let mut credits = [Shorts::default(); 2];
+    ) {
+        let mut credits = [[Shorts::default(); 2]; 2];
         for (way, credits) in credits.iter_mut().enumerate().take(WAYS) {
-            let below = simd.sub(self.credits[number][way], simd.splat(best[way]));
-            *credits = simd.narrow(simd.truncate(simd.max(below, simd.splat(-HANDICAP_MAX))));
-        }
-        let to_reverse = Shorts(std::array::from_fn(|lane| credits[1].0[lane] - credits[0].0[lane]));
-        let tile = &self.tiles[number * (words + 1)..][..=words];
-        let (start, mut count) = (simd.add_shorts(tile[words], credits[0]), 0);
-        let limits: &[[i32; MEMBERS_MAX]; 2] = bytemuck::cast_ref(&self.limits);
-        let (queries, hits) = (&self.active[2][..active], &mut self.hits);
-        // A copy that no store can touch stays in registers.
-        let mut held = [Shorts::default(); WORDS_MAX];
-        held[..words].copy_from_slice(&tile[..words]);
-        for &query in queries {
-            let query = query as usize % MEMBERS_MAX;
-            let row = &raised[query * words..query * words + words];
-            let sums = dots(simd, start, |at| simd.splat_word(row[at]), &held[..words]);
-            let (forward, reverse) = (simd.splat_word(limits[0][query]), simd.splat_word(limits[1][query]));
-            let failed = match WAYS {
-                1 => simd.both_below([sums; 2], [forward; 2]),
-                _ => simd.both_below([sums, simd.add_shorts(sums, to_reverse)], [forward, reverse]),
-            };
-            if HITS_ARE_COMMON {
-                hits[count % MEMBERS_MAX] = [query as u32, failed];
-                count += usize::from(failed != u32::MAX);
-            } else if failed != u32::MAX {
-                std::hint::cold_path();
-                hits[count % MEMBERS_MAX] = [query as u32, failed];
-                count += 1;
+            for (credits, &exact) in credits.iter_mut().zip(&self.credits[number][way]) {
+                let below = simd.sub(exact, simd.splat(best[way]));
+                *credits = simd.narrow(simd.truncate(simd.max(below, simd.splat(-HANDICAP_MAX))));
             }
+        }
+        let [forward, reverse]: [Ints; 2] = bytemuck::cast(credits);
+        let strip = &self.strips[number * (words + 1)..][..=words];
+        let (start, to_reverse) =
+            (simd.add_pairs(strip[words], forward), simd.sub_pairs_saturating(reverse, forward));
+        // A copy that no store can touch stays in registers, as far as they go.
+        let mut held = [Ints::default(); HELD_WORDS];
+        unrolled!(at in words.min(HELD_WORDS), held[at % HELD_WORDS] = strip[at]);
+        let limits: &[[i32; MEMBERS_MAX]; 2] = bytemuck::cast_ref(&self.limits);
+        let passed: &mut [u32; MEMBERS_MAX] = bytemuck::cast_mut(&mut self.passed);
+        for (&query, passed) in self.active[2][..active].iter().zip(passed) {
+            let query = query as usize % MEMBERS_MAX;
+            let (row, mut sums) = (&raised[query * words..query * words + words], start);
+            unrolled!(at in words, sums = simd.dot_halves(sums, simd.splat_int(row[at]), *held.get(at).unwrap_or(&strip[at])));
+            let mut limit = simd.splat_int(limits[0][query]);
+            if WAYS == 2 {
+                limit = simd.min_pairs(
+                    limit,
+                    simd.sub_pairs_saturating(simd.splat_int(limits[1][query]), to_reverse),
+                );
+            }
+            *passed = simd.halves_at_most(limit, sums);
+        }
+    }
+
+    /// Lists those of the first `active` queries with which some point has passed, and counts them.
+    #[inline(always)]
+    fn list_hits<S: Simd>(&mut self, simd: S, active: usize) -> usize {
+        let (least, mut count) = (simd.splat_int(i32::MIN), 0);
+        for (&passed, first) in self.passed.iter().zip((0..active).step_by(LANES)) {
+            let mask = !simd.at_most(simd.add_ints(passed, least), least) & first_lanes(active - first);
+            simd.compress_numbers(mask, first as i32, &mut self.hits[count..]);
+            count += mask.count_ones() as usize;
         }
         count
     }
@@ -546,7 +633,7 @@ impl Sweep {
                 values[list].0.copy_from_slice(&self.active[list][first..][..LANES]);
             }
             let mask = either_above::<S, WAYS>(simd, [values[0].as_floats(), values[1].as_floats()], least)
-                & crate::simd::first_lanes(active - first);
+                & first_lanes(active - first);
             for (&values, list) in values.iter().zip(&mut self.active).take(WAYS) {
                 simd.compress(mask, values, &mut list[count..]);
             }
@@ -572,6 +659,17 @@ fn needed(gap: f32, front: [f32; 2]) -> [f32; 2] {
 }
 
 #[inline(always)]
+fn farther(a: [f32; 2], b: [f32; 2]) -> [f32; 2] {
+    [0, 1].map(|way| if a[way] > b[way] { a[way] } else { b[way] })
+}
+
+/// How many ticks the members of a tile seem to be ahead, in each way.
+#[inline(always)]
+fn ticks_ahead<S: Simd>(simd: S, along: Shorts, factor: Ints, reaches: Ints) -> Ints {
+    simd.add_pairs(simd.scale_pairs(bytemuck::cast([along; 2]), factor), reaches)
+}
+
+#[inline(always)]
 fn either_above<S: Simd, const WAYS: usize>(simd: S, values: [Floats; 2], least: [f32; 2]) -> u16 {
     let forward = simd.above(values[0], simd.splat(least[0]));
     if WAYS == 1 { forward } else { forward | simd.above(values[1], simd.splat(least[1])) }
@@ -581,7 +679,7 @@ fn either_above<S: Simd, const WAYS: usize>(simd: S, values: [Floats; 2], least:
 #[inline(always)]
 fn tiles_reaching<S: Simd, const WAYS: usize>(
     simd: S,
-    (cluster, reaches): (&Cluster, &Reaches),
+    Side { cluster, reaches, .. }: Side,
     least: [f32; 2],
 ) -> usize {
     cluster.shell_start(either_above::<S, WAYS>(simd, reaches.shells, least).count_ones() as usize)

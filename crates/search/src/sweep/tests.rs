@@ -285,10 +285,10 @@ fn reaches_cover_the_balls_the_errors_and_the_blur() {
     let longest = radii.iter().copied().fold(0.0, f32::max).into();
     let wanted = Vec::from_iter(radii.iter().map(|&radius| units(radius.into())));
     let groups = Groups { space, all: vec![group], has_patch: Vec::new(), size: 0, queries_min: 0 };
-    let (mut sweeper, all, group) = (Sweeper::default(), Radii::new(&groups, &radii), &groups.all[0]);
-    sweeper.load(simd, &groups, group, (all.of(0, group), longest), &[]);
+    let (mut reaches, all, group) = (Reaches::default(), Radii::new(&groups, &radii), &groups.all[0]);
+    join::set_reaches(simd, &groups.space, group, (all.of(0, group), longest), &[], &mut reaches);
     for (point, &wanted) in wanted.iter().enumerate().filter(|(_, wanted)| **wanted > 0.0) {
-        assert!(reach_of(&sweeper.reaches, point, 1) >= wanted, "point {point}");
+        assert!(reach_of(&reaches, point, 1) >= wanted, "point {point}");
     }
 }
 
