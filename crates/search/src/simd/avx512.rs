@@ -167,7 +167,8 @@ impl Simd for Avx512 {
 
     #[inline(always)]
     fn halves_at_most(self, a: Ints, b: Ints) -> u32 {
-        let bits = unsafe { _mm512_cmple_epi16_mask(transmute::<Ints, _>(a), transmute::<Ints, _>(b)) };
+        let bits =
+            unsafe { _mm512_cmple_epi16_mask(transmute::<Ints, __m512i>(a), transmute::<Ints, __m512i>(b)) };
         bits & 0xFF00_00FF | bits.swap_bytes() & 0x00FF_FF00
     }
 
