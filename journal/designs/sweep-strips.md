@@ -71,3 +71,9 @@ Only 394 tests' worth of pairs pass the line in a sample where we make 606. We *
 We only estimated these, each at 3 to 7%: larger blocks for far groups; testing the deepest queries, or the foremost points, against the stored tiles; and a first test on 12 axes.
 
 Scouts already sweep in `match`, since a part has enough sketches to make the groups. That costs them 2 to 3 s for each region. Sets of under one query in 150 points still walk, so none of the walk's code went.
+
+## Exactness
+
+The new bounds are the ticks, and the one comparison for both ways. Both are proved in `pair.rs`. Of six planted errors, the tests of single pairs caught two: no spare ticks in a front, and a limit that wraps.
+They missed 0.75 spare ticks in a front, 0 or 1 in marking tiles, and a forward limit that does not follow a reverse one to the least `i16`. Those four still need tests.
+With `KESTREL_SWEEP=1`, 33 fuzzed jobs on three kernels were exact. We did not time a whole dense job, nor the search at home.
