@@ -76,4 +76,5 @@ Scouts already sweep in `match`, since a part has enough sketches to make the gr
 
 The new bounds are the ticks, and the one comparison for both ways. Both are proved in `pair.rs`. Of six planted errors, the tests of single pairs caught two: no spare ticks in a front, and a limit that wraps.
 They missed 0.75 spare ticks in a front, 0 or 1 in marking tiles, and a forward limit that does not follow a reverse one to the least `i16`. Those four still need tests.
-With `KESTREL_SWEEP=1`, 33 fuzzed jobs on three kernels were exact. We did not time a whole dense job, nor the search at home.
+With `KESTREL_SWEEP=1`, 39 fuzzed jobs on three kernels were exact. We did not time a whole dense job, nor the search at home by itself.
+Small jobs of `ledger`, an encoder, `broad` and 64 dimensions kept their digests. Pairs on one core took 0.92 to 1.02 of the CPU time, but the older side also lacked a later change to the search at home.
