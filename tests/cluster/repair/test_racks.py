@@ -90,7 +90,10 @@ def test_the_rack_of_the_coordinator_and_of_a_member_of_etcd_is_destroyed_in_a_j
     status = rig.cluster.status()
     assert [host["rack"] for host in status["hosts"]] == [f"rack{index % 3}" for index in range(8)]
     assert not any(rack["would_lose"] or rack["would_stop_etcd"] for rack in status["racks"])
-    coordinator = config.hosts[config.nodes[rig.etcd.get(COORDINATOR).value["node"]].host]
+    # At the start the seat rightly goes to the head's host if the other workers are slow to come. Now they all stand.
+    rig.etcd.delete(COORDINATOR)
+    seat = rig.until(lambda: rig.etcd.get(COORDINATOR))
+    coordinator = config.hosts[config.nodes[seat.value["node"]].host]
     assert coordinator.name != status["ray"]["head"]
     doomed = {host.name for host in config.racks[coordinator.rack]}
     assert doomed & {member["host"] for member in status["etcd"]}
