@@ -150,3 +150,8 @@ A request that waits starts a check of its member every 2 to 5 s, without the le
 | | `f048acf2` | 157, 151, 147 | 135, 131, 125 | 397, 379, 364 | 66, 57, 53 |
 
 The medians give 0.62, 0.70 and 0.83 of the CPU time. The first commit's runs became a tenth faster as the host grew quieter, and the last pairs alone give 0.68, 0.75 and 0.84.
+
+## With teams, beside the release
+
+**The question.** What does a loss cost once a team rebuilds the region, and what do eight cost? Does etcd now hold on hosts of one core? And how long does `99d274fb` take on the same machines and input?
+Machines differ twofold from one set to the next, so only that ratio says how far we have come.
