@@ -103,6 +103,11 @@ pub fn segments_slowdown(segments: u32) -> f64 {
     1.0 + prices::SEGMENTS_TIME_SHARE * doublings * doublings
 }
 
+/// The same for the points that other regions send it, each of which is searched for in every segment that its ball may reach.
+pub fn segments_reached(segments: u32) -> f64 {
+    1.0 + prices::SEGMENTS_REMOTE_TIME_SHARE * libm::log2(segments.into())
+}
+
 /// The nodes of the largest host.
 pub fn host_workers(spec: &JobSpec) -> u32 {
     spec.host_workers_max.max(spec.workers.div_ceil(spec.host_count()))

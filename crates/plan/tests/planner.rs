@@ -569,6 +569,17 @@ fn regions_larger_than_memory_get_few_segments_that_fit() {
 }
 
 #[test]
+fn a_cluster_with_room_under_its_limit_takes_more_regions_before_a_second_segment() {
+    // A dense core costs more for each point, so regions of equal work differ in size.
+    let points = points(200_000, |row, dice| cloud(if row % 3 == 0 { 12 } else { 3 }, dice));
+    for mebibytes in [6, 8, 10] {
+        let memory = JobSpec { worker_memory_bytes: mebibytes << 20, ..job(&points, 4) };
+        let summary = plan_job(&JobSpec { max_replication: None, ..memory }, &points).summary;
+        assert_eq!(summary.chosen.layout.segments, 1, "{mebibytes} MiB: {:?}", summary.alternatives);
+    }
+}
+
+#[test]
 fn a_region_in_segments_has_few_parts_and_its_forecast_pays_for_each() {
     let points = points(200_000, |_, dice| cloud(8, dice));
     let chosen = |segments, parts| {

@@ -15,7 +15,8 @@ use crate::build::draft::Draft;
 use crate::costs::{self, RemoteWork};
 use crate::estimate::density::{DensityModel, Lists, Sampled};
 use crate::sizes::{
-    capacity, host_workers, rereading_seconds, segments_max, segments_slowdown, shared_parts,
+    capacity, host_workers, rereading_seconds, segments_max, segments_reached, segments_slowdown,
+    shared_parts,
 };
 use crate::stats::median;
 use crate::tuning::prices::*;
@@ -156,10 +157,15 @@ fn random_probes<'a>(density: &DensityModel, counted: &'a [Counted]) -> &'a [Cou
 }
 
 impl Totals<'_> {
-    /// The fewest segments and parts that fit memory.
+    /// The fewest segments and parts that fit memory. One segment may take any number of parts, since none of them reads
+    /// it again, and a second segment costs far more (`journal/measurements/sixty-machines.md`).
     fn layout(&self, exchange: Exchange) -> Layout {
         let spec = self.spec;
         let fits = |&segments: &u32| {
+            if segments == 1 {
+                return self.task_bytes(exchange, 1, spec.parts.unwrap_or(PARTS_MAX))
+                    <= costs::task_memory(spec);
+            }
             let exchanging = self.exchange_bytes(exchange, segments, spec.parts.unwrap_or(PARTS_FOR_MEMORY));
             self.peak_points(segments) <= capacity(spec) && exchanging <= costs::task_memory(spec)
         };
@@ -207,7 +213,8 @@ impl Totals<'_> {
                 + home_reading * load.points
         }));
         let later_seconds = Vec::from_iter(loads.iter().map(|load| {
-            slowdown * lists * load.remote.seconds(spec, exchange) + later_reading * load.points
+            segments_reached(segments) * lists * load.remote.seconds(spec, exchange)
+                + later_reading * load.points
         }));
         let (home, later) = (home_seconds.iter().sum::<f64>(), later_seconds.iter().sum::<f64>());
         let result =

@@ -233,7 +233,7 @@ impl Planner<'_> {
         let natural = self.fitting(natural_regions(spec, self.density));
         self.natural = Some(natural);
         if is_lean(spec, self.attempt(natural), lost_max) {
-            return;
+            return self.try_fewer_segments(natural);
         }
         // Replication and disk rise with the count, and time falls.
         let lean = self.solve(fewest, natural, BOUNDARY_BYTES_ELASTICITY, |outlook| {
@@ -245,6 +245,24 @@ impl Planner<'_> {
             && !is_timely(spec, &self.attempt(lean).forecast)
         {
             self.solve(lean, natural, SPEED_ELASTICITY, |outlook| deadline / outlook.forecast.seconds);
+        }
+    }
+
+    /// The natural count suits the mean region, but all get the segments that the largest needs. So this drafts one more
+    /// region for each node, for as long as the limit seems to have room for that.
+    fn try_fewer_segments(&mut self, mut regions: u32) {
+        let (spec, lost_max) = (self.spec, self.lost_share_max);
+        for _ in 0..SEARCH_DRAFTS_MAX {
+            let (more, known) = (regions + regions_for_all_nodes(spec), self.regions_known());
+            let outlook = self.attempt(regions);
+            let growth = pow(f64::from(more) / f64::from(regions), BOUNDARY_BYTES_ELASTICITY) - 1.0;
+            let has_room = excess(spec, outlook, lost_max) + growth * outlook.boundary_replication <= 0.0;
+            let overflows = outlook.forecast.layout.segments > cheap_segments(spec);
+            if spec.workers == 1 || !overflows || !has_room || more > regions_max(spec).min(known) {
+                return;
+            }
+            self.attempt(more);
+            regions = more;
         }
     }
 
