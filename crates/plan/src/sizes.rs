@@ -100,12 +100,8 @@ pub fn rereading_seconds(spec: &JobSpec, layout: Layout) -> [f64; 2] {
 /// How many times longer a region takes for being cut into so many segments, if each is one part.
 pub fn segments_slowdown(segments: u32) -> f64 {
     let doublings = libm::log2(segments.into());
-    1.0 + prices::SEGMENTS_TIME_SHARE * doublings * doublings
-}
-
-/// The same for the points that other regions send it, each of which is searched for in every segment that its ball may reach.
-pub fn segments_reached(segments: u32) -> f64 {
-    1.0 + prices::SEGMENTS_REMOTE_TIME_SHARE * libm::log2(segments.into())
+    1.0 + prices::SECOND_SEGMENT_TIME_SHARE * doublings.min(1.0)
+        + prices::SEGMENTS_TIME_SHARE * doublings * doublings
 }
 
 /// The nodes of the largest host.

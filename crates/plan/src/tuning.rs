@@ -524,8 +524,8 @@ pub mod prices {
     pub const DIRECT_TIME_SHARE: f64 = 0.67;
     /// A region of 2ⁿ segments takes longer by n² times this share (`journal/designs/forecast.md`).
     pub const SEGMENTS_TIME_SHARE: f64 = 0.05;
-    /// Its search for other regions' points takes longer by n times this share (`journal/measurements/sixty-machines.md`).
-    pub const SEGMENTS_REMOTE_TIME_SHARE: f64 = 0.6;
+    /// And by this share for having more than one, since they do not sweep each other (`journal/measurements/sixty-machines.md`).
+    pub const SECOND_SEGMENT_TIME_SHARE: f64 = 0.2;
     /// Reading one point of a segment from the page cache, and making its tables again (`journal/designs/segments.md`).
     pub const SEGMENT_READ_SECONDS_PER_POINT: f64 = 0.25e-6;
     /// Seconds for each pair of a point's neighbours, which matters only if k is in the hundreds.

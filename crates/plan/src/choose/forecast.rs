@@ -15,8 +15,7 @@ use crate::build::draft::Draft;
 use crate::costs::{self, RemoteWork};
 use crate::estimate::density::{DensityModel, Lists, Sampled};
 use crate::sizes::{
-    capacity, host_workers, rereading_seconds, segments_max, segments_reached, segments_slowdown,
-    shared_parts,
+    capacity, host_workers, rereading_seconds, segments_max, segments_slowdown, shared_parts,
 };
 use crate::stats::median;
 use crate::tuning::prices::*;
@@ -213,8 +212,7 @@ impl Totals<'_> {
                 + home_reading * load.points
         }));
         let later_seconds = Vec::from_iter(loads.iter().map(|load| {
-            segments_reached(segments) * lists * load.remote.seconds(spec, exchange)
-                + later_reading * load.points
+            slowdown * lists * load.remote.seconds(spec, exchange) + later_reading * load.points
         }));
         let (home, later) = (home_seconds.iter().sum::<f64>(), later_seconds.iter().sum::<f64>());
         let result =
