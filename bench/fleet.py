@@ -3,8 +3,8 @@
 
 fleet.py job DATASET ID [JOB OPTIONS]   on a client: run, time and summarise a job, and keep its report
 fleet.py read ID PART PARTS             on each of PARTS hosts: fetch its share of the result, and discard it
-fleet.py doom DIR                       on one host, started with KESTREL_FAILPOINTS=DIR: freeze
-                                        all of it when its first task of round three begins
+fleet.py doom DIR [STAGE [COUNT]]       on one host, started with KESTREL_FAILPOINTS=DIR: freeze all of it when
+                                        its first task of round three begins, or its COUNTth of that STAGE
 fleet.py watch DATA_DIR SECONDS         on any host: bytes sent, peak disk, and each role's CPU and memory;
                                         the coordinator is the busiest worker of its host
 """
@@ -74,7 +74,7 @@ def read(path: Path) -> bytes:
         return b""
 
 
-def doom(folder: str) -> None:
+def doom(folder: str, stage: str | None = None, count: str = "1") -> None:
     """A frozen host closes no connection, so the others must find out by its silence, as if it had burnt."""
     mark = f"KESTREL_FAILPOINTS={folder}\0".encode()
     parents = {
@@ -86,11 +86,15 @@ def doom(folder: str) -> None:
     # Ray's workers overwrite their environment with their titles.
     victims = marked | {pid for pid, parent in parents.items() if parent in marked}
     # Round three begins with one of these, according to the exchange.
-    points = [Path(folder, f"task.{stage}.start") for stage in ("refine", "join")]
-    for point in points:
-        point.touch()
-    while all(point.exists() for point in points):
-        time.sleep(0.005)
+    points = [Path(folder, f"task.{each}.start") for each in ([stage] if stage else ["refine", "join"])]
+    for _ in range(int(count)):
+        held = list(Path(folder).glob("task.*.start.*"))
+        for point in points:
+            point.touch()
+        for point in held:
+            point.unlink()
+        while all(point.exists() for point in points):
+            time.sleep(0.005)
     for pid in victims - {os.getpid()}:
         if Path(f"/proc/{pid}").exists():
             os.kill(pid, signal.SIGSTOP)
