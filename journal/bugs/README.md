@@ -85,6 +85,7 @@ The entries go by component. Within each, those that lost data, gave a wrong ans
 - [A small job waited for ever on one stuck `fsync`](small-job-waited-on-one-fsync.md)
 - [A host that no other could reach failed jobs of long tasks](unreachable-host-failed-long-jobs.md)
 - [A node that waited for a core was taken for lost, and four tests measured the machine](starved-node-taken-for-lost.md)
+- [A paused process still ran, and a test counted on who wins the first election](signals-and-seats-on-crowded-cores.md)
 - [A whole copyset sent its results to the coordinator's node](second-copies-piled-on-the-coordinator.md)
 
 ## Scores and groups

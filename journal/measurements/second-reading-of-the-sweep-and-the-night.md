@@ -75,7 +75,7 @@ They used builds that had the changes to the sweep, segments, syncing and the cl
 
 Seed 2000731408 failed "never hangs": three runs outlasted their client's 180 s, at a load of over 300 on 32 cores. The first waited about 66 s in the queue,
 made steady progress, and was then held at `commit.before` by a fault. Its commit was refused, and it committed a minute later. The other two were queued behind it.
-So the crowd is the likely cause, but the seed was not run again on a quiet machine.
+So the crowd is the likely cause. On four cores of its own [the seed passed](../bugs/signals-and-seats-on-crowded-cores.md#a-queue-that-outlasts-a-client).
 
 Repeating an old batch with `--model` exits with 0 and records no model, so only the next new batch protects the dataset.
 
