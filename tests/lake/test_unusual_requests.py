@@ -85,8 +85,11 @@ def test_a_job_with_more_memory_mends_its_result_in_a_bucket(s3, tmp_path):
     points, cards, feed = Rig.points(600_000, dim=2), np.arange(600_000), tmp_path / "feed.parquet"
     pq.write_table(points.append_column("card", [cards]), feed)
     job = ("knn", feed, out := "s3://lake/out", "--threads=2", "--keep=card")
-    require_success(start(*job, "--memory=200MiB"))
-    s3.remove(out, {min(name for name in s3.names(out) if name.endswith(".parquet") and name[0] != "_")})
+    require_success(start(*job, "--memory=200MiB", "--segments=2"))
+    # A report that has lost all its files would give way to any job.
+    lost, *left = sorted(name for name in s3.names(out) if name.endswith(".parquet") and name[0] != "_")
+    assert left
+    s3.remove(out, {lost})
     pq.write_table(points.append_column("card", [np.roll(cards, 1)]), feed)
     assert "other input" in start(*job).communicate()[1]
     pq.write_table(points.append_column("card", [cards]), feed)
