@@ -144,14 +144,15 @@ fn no_single_fault_lets_scouts_take_a_job_over_its_limit() {
 
 #[test]
 fn leads_that_outlive_their_owner_are_not_found_again() {
-    let model = uneven(None);
+    // This is room for scouts before the loss and after it, but not for a team, which would need none.
+    let model = uneven(Some(PARTED_REPLICATION + 0.5));
     let loss = loss_at(&run(&model, &[]), Stage::Answer, 7);
     let report = run(&model, &[loss]);
     let (first, again): (Vec<&Span>, _) =
         done(&report, Stage::ScoutMatch).partition(|span| span.start < loss.start);
     let [first, again] =
         [first, again].map(|spans| BTreeSet::from_iter(spans.iter().map(|span| span.task.index)));
-    assert!(!first.is_empty() && first.is_disjoint(&again), "{first:?} and {again:?}");
+    assert!(!first.is_empty() && !again.is_empty() && first.is_disjoint(&again), "{first:?} and {again:?}");
     assert_eq!(done(&report, Stage::Lighten).filter(|span| span.task.index == 7).count(), 1);
 }
 

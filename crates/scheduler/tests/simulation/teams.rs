@@ -116,8 +116,9 @@ fn a_fault_at_any_step_of_a_team_costs_only_time() {
     let helped = run(&model, &[first]);
     let owner = &redone(&helped, Stage::Sketch, &first)[0].node;
     let mut faults = Vec::new();
-    for stage in [Stage::Index, Stage::Search, Stage::Match] {
-        let span = redone(&helped, stage, &first).into_iter().rfind(|span| span.node != *owner).unwrap();
+    for stage in [Stage::Index, Stage::Search, Stage::Match, Stage::Measure] {
+        let is_a_builders = |span: &&Span| span.node != *owner && model.graph.region(span.task) == Some(LOST);
+        let span = redone(&helped, stage, &first).into_iter().rfind(is_a_builders).unwrap();
         // Before it begins, while it runs, and before its output is copied.
         for start in [span.start - 0.05, span.start.midpoint(span.end), span.end + 0.01] {
             for node in [owner, &span.node] {
