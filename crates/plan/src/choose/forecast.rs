@@ -156,12 +156,12 @@ fn random_probes<'a>(density: &DensityModel, counted: &'a [Counted]) -> &'a [Cou
 }
 
 impl Totals<'_> {
-    /// The fewest segments and parts that fit memory. One segment may take any number of parts, since none of them reads
-    /// it again, and a second segment costs far more (`journal/measurements/sixty-machines.md`).
+    /// The fewest segments and parts that fit memory. In a cluster, one segment may take any number of parts, since none
+    /// of them reads it again, and a second segment costs far more (`journal/measurements/sixty-machines.md`).
     fn layout(&self, exchange: Exchange) -> Layout {
         let spec = self.spec;
         let fits = |&segments: &u32| {
-            if segments == 1 {
+            if segments == 1 && spec.workers > 1 {
                 return self.task_bytes(exchange, 1, spec.parts.unwrap_or(PARTS_MAX))
                     <= costs::task_memory(spec);
             }
