@@ -29,7 +29,7 @@ Tasks are pure, so any number of machines can build the same index at once. A lo
 | Teams at any price once the limit is lost, as scouts are | With two regions a builder costs 0.4 of replication. The simulation's tests of cut links refused it. |
 | Teams for some regions of a lost rack | The job waits for the last. If the room has not three builders for each, all get scouts. |
 
-**The price.** A builder costs 0.72 of its region's input, and the lists that come back 2.2. At 400 machines that is 0.03 of replication for a full team, and 0.011 for one of three. The budget keeps the smaller price for each of the 2% of hosts that may yet be lost.
+**The price.** A builder costs 0.72 of its region's input, and the lists that come back 2.2. At 400 machines that is 0.03 of replication for a full team, and 0.011 for one of three. The budget keeps the smaller price for each of the 2% of hosts that may yet be lost, up to half of the room. Without that cap, [the first real job](../measurements/where-the-time-goes.md#with-teams-beside-the-release) got no team.
 A busy node joins beyond the third only if it has less of its own to search than its share would be, so early losses get small teams.
 
 ## In the replay

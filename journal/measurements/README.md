@@ -18,7 +18,7 @@ These are in order of time. The first five ran `cards`, with the earlier exchang
 | [full-load-balanced](full-load-balanced.md) | What does it take once the borders' rules are balanced? | 543 and 686 s, at 1.91 and 1.94. [even-hosts](../designs/even-hosts.md) has the runs that followed. | For the commits that it names. |
 | [balance-or-forecast](balance-or-forecast.md) | Why did 400 machines send 0.27 more than forecast? | About 0.05 for `balance`, and the rest is the forecast's error. | As an estimate. |
 | [four-hundred-machines](four-hundred-machines.md) | What does the full load take on 400 separate machines, with scouts? | 747 s at 1.93 through one loss, which is 1.9 times the even time; 508 s on faster processors. | For the commits and processors that it names. |
-| [where-the-time-goes](where-the-time-goes.md) | What do 400 machines do in each phase, and why are the last ones last? | They were idle for 40% of 638 s, and then for 37% of 540 s. etcd collapsed on hosts of one core. | For the commits that it names. |
+| [where-the-time-goes](where-the-time-goes.md) | What do 400 machines do in each phase, and why are the last ones last? | They were idle for 40% of 638 s, and then for 37% of 540 s. On a harder seed the job took 709 s, and `99d274fb` 896. Control hosts of one core are a bottleneck. | For the commits that it names. |
 | [sixty-machines](sixty-machines.md) | Can 60 small machines run the full load? | One night took 64 minutes, at a replication of 2.23. The planner had chosen segments that it did not need. | For the commit that it names. |
 | [forecast-sweep](forecast-sweep.md) | Do undisturbed jobs on spoilt data stay under 2? | All that were run did, with slightly fewer regions. | For the commits that it names. |
 | [limit-under-faults](limit-under-faults.md) | What does keeping the limit through faults cost? | Up to 5% of the time with room, and half without. | For the simulation. |
@@ -65,3 +65,4 @@ These are in order of time. The first five ran `cards`, with the earlier exchang
 | [second-readings-after-99d274fb](second-readings-after-99d274fb.md) | Do the fixes after `99d274fb` hold, and are the changed tests as strict? | Nine finds, mended wholly or in part. Three tests had become weaker, and two of them hid a find. | For the commits that it names. |
 | [scripts-of-the-known-bugs](scripts-of-the-known-bugs.md) | Do the known bugs still show? | None that was staged does. Some scripts have no verdict. | For the commits that it names. |
 | [second-reading-of-the-sweep-and-the-night](second-reading-of-the-sweep-and-the-night.md) | Do the bounds after `68381c1c` hold, do tests catch errors in them, and does a night bear real feeds? | They hold. Eight of 22 planted errors passed their likeliest tests. Two faults stopped a night, and both are mended. | For the commits that it names. |
+| [full-runs-of-ci](full-runs-of-ci.md) | What failed in the full runs of CI, and why? | Three tests, each for its own setting. | For the commits that it names. |

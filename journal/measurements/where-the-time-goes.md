@@ -135,6 +135,73 @@ A request that waits starts a check of its member every 2 to 5 s, without the le
 
 **Not mended.** In the order that we would try: no rival checks while the member still answers its probes; an ingest that reads only its own copyset; nodes that hear only of their own manifests.
 
+## With teams, beside the release
+
+**The question.** What does a loss cost once a team rebuilds the region, and what do eight cost? Does etcd now hold on hosts of one core? And how long does `99d274fb` take on the same machines and input?
+Machines differ twofold from one set to the next, so only that ratio says how far we have come.
+
+**The answer: 709 and 830 s with one lost, where `99d274fb` took 896. That is 0.79 and 0.93, and the aim was 0.5.** The CPU time is 0.63.
+All runs had `ledger` with the new seed 112, the same 400 machines of Zen 5 held to AVX2, no racks, and the digest `92e23023`. Each ran once, in this order.
+
+| Report, `1200m-400-machines-` | Code | Control hosts | Lost | Seconds | Replication | CPU s a machine | Idle until `match` ends, s |
+|---|---|---|---|---|---|---|---|
+| `99d274fb` | The release | etcd and the coordinator on four cores | One, as `match` ended | 896 | 1.90 | 486 | 100 |
+| `groups` | f31a59fb | One core each | Likewise | **709** | 1.88 | 304 | 115 |
+| `team` | With 53a8410d in the coordinator | Likewise, and the coordinator beside a member of etcd | Likewise, and the coordinator changed | 830 | 1.87 | 302 | 261 |
+| `eight-lost` | As `team` | One core each | Eight, at random | 844 | 1.997 | 292 | |
+
+`verify` passed `groups` in 177 s, and `outliers` took 19. The other jobs have its digest, and were not verified. The release had the larger control hosts, so the ratios are against us by an amount that we did not measure.
+The 540 s above are another seed's, which sent 32 bytes of sketches a point where this one sends 44. So they cannot be compared, and **what groups gain on separate machines is not known.**
+This seed left no room for exact answers, which have thus never run at this size.
+
+These are the phases of `groups`. *Network* is, as above, all CPU time outside Kestrel. A look at one machine showed that part of it is the virtual machine's own services, and not the tunnels.
+
+| Phase | Half done, s | 90% | Last | CPU s a machine | Worker | Stores and control | Network | Stolen | Idle |
+|---|---|---|---|---|---|---|---|---|---|
+| Round 0 | 22 | 27 | 40 | 1 | 12% | 4% | 7% | 2% | 78% |
+| `route` | 49 | 52 | 66 | 4 | 39% | 5% | 17% | 7% | 33% |
+| `index`, `profile` | 93 | 101 | 113 | 12 | 42% | 4% | 18% | 8% | 27% |
+| `search` | 198 | 238 | 288 | 71 | 69% | 3% | 9% | 4% | 14% |
+| `sketch` | 219 | 258 | 317 | 17 | 80% | 3% | 7% | 4% | 7% |
+| `match` | 435 | 445 | 472 | 160 | 74% | 3% | 9% | 4% | 10% |
+| `refine` | 449 | 460 | 478 | 1 | 28% | 4% | 14% | 4% | 51% |
+| `measure`, and the loss | 562 | 565 | 591 | 10 | 9% | 3% | 8% | 2% | 80% |
+| `shrink` | 599 | 602 | 606 | 4 | 14% | 3% | 7% | 3% | 75% |
+| `complete` | 608 | 609 | 611 | 1 | 13% | 4% | 12% | 4% | 69% |
+| `answer` | 621 | 625 | 632 | 5 | 33% | 5% | 16% | 6% | 40% |
+| `merge` | 636 | 637 | 640 | 2 | 20% | 4% | 13% | 5% | 60% |
+| `finish` | 660 | 668 | 674 | 6 | 26% | 9% | 22% | 10% | 33% |
+| Scores | 703 | 703 | 703 | 6 | 18% | 4% | 12% | 4% | 64% |
+| **All** | | | **709** | **304** | **45%** | **4%** | **10%** | **4%** | **37%** |
+
+### What follows
+
+| Seconds of the 709 | Cause | What we would try |
+|---|---|---|
+| 406 | From `index` to the end of `match`, for 260 s of computing | Fewer sketches, or fewer pairs for each. [The kernel](../designs/sweep-strips.md) is within about twice its floor. |
+| 119 | From there to the end of `measure`: the loss | See below. |
+| 118 | The closing stages, for 24 s of work | [The later second copy](../designs/groups.md#the-second-copy), and a prompter coordinator. |
+| 66 | Round 0 and `route`, which took 32 s with larger control hosts | A plan that is ready at the submission. |
+
+**The coordinator's core is now a bottleneck.** Alone on its host, it got 0.35 of the core and left 0.16 idle, and a stage began up to 2.5 s after the one before had ended.
+In `team` the seat went to the host of a member of etcd. There it got 0.22 of a full core, machines idled for over twice as long, and it lost the seat after 410 s. Nothing keeps it off such a host, although two control hosts have no member.
+
+**No team formed in `groups`.** By our reading, the budget had about 0.06 to spare, and kept 0.08 for the teams of seven more losses. Scouts took 114 s from the loss to the end of `measure`.
+Since 53a8410d, losses that have not happened keep at most half of the room. In `team`, six builders then took **87 s:** 5 to notice, 17 to route again, 8 for the index, 18 until `sketch` could begin, 23 for `sketch`, and 16 for `refine` and `measure`.
+Its region was a smaller one, so part of that gain is luck. The replay had promised 36 s for a full team. Its routing takes 2 s.
+
+**Eight losses took 1.19 times the 709 s, and left only 0.003 of the limit.** They were drawn evenly from 30 to 560 s, and fell at 196, 256, 336, 401, 461, 495, 506 and 522. The two machines of the earlier jobs were still away, so it began on 398.
+None fell in the closing stages, where a loss costs most. That job also began 228 attempts at `index` that came to nothing, from 55 s on, and routed points cost 0.07 more than in the others. Fetching ahead explains some of those, and we did not find out how many.
+No rack was lost on separate machines.
+
+### etcd no longer collapses, but ingests still fail
+
+With etcd on hosts of one core and [its lighter load](../designs/ingests-at-once.md), 345 of 400 ingests at once were acknowledged, in 102 to 195 s. The cluster then recovered by itself, and the other 55 passed together in 20 s.
+On the larger hosts, the release's 400 had all passed within 51 s.
+
+The leader's core was full for two minutes, of which etcd had a third. Its log has 3,434 rejected connections, 4,740 slow checks and 828 failures to revoke a lease, and Ray's head moved.
+Of the 55, 43 found no second host for their label, 10 found only the same three hosts for a shard, and 2 timed out. So we *infer* that most nodes had lost their leases. A slow etcd still costs leases, and an ingest does not wait for the members to return.
+
 ## On one machine
 
 `kestrel knn` with AVX2 on an otherwise idle EPYC of 32 cores, three times for each commit in turn. The three jobs ran side by side, on 16, 8 and 8 cores. Each had one digest, and replications within 0.001.
@@ -150,8 +217,3 @@ A request that waits starts a check of its member every 2 to 5 s, without the le
 | | `f048acf2` | 157, 151, 147 | 135, 131, 125 | 397, 379, 364 | 66, 57, 53 |
 
 The medians give 0.62, 0.70 and 0.83 of the CPU time. The first commit's runs became a tenth faster as the host grew quieter, and the last pairs alone give 0.68, 0.75 and 0.84.
-
-## With teams, beside the release
-
-**The question.** What does a loss cost once a team rebuilds the region, and what do eight cost? Does etcd now hold on hosts of one core? And how long does `99d274fb` take on the same machines and input?
-Machines differ twofold from one set to the next, so only that ratio says how far we have come.
