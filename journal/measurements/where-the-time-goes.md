@@ -191,7 +191,7 @@ Since 53a8410d, losses that have not happened keep at most half of the room. In 
 Its region was a smaller one, so part of that gain is luck. The replay had promised 36 s for a full team. Its routing takes 2 s.
 
 **Eight losses took 1.19 times the 709 s, and left only 0.003 of the limit.** They were drawn evenly from 30 to 560 s, and fell at 196, 256, 336, 401, 461, 495, 506 and 522. The two machines of the earlier jobs were still away, so it began on 398.
-None fell in the closing stages, where a loss costs most. That job also began 228 attempts at `index` that came to nothing, from 55 s on, and routed points cost 0.07 more than in the others. Fetching ahead explains some of those, and we did not find out how many.
+None fell in the closing stages, where a loss costs most. That job also began 228 attempts at `index` that came to nothing, from 55 s on, and routed points cost 0.07 more than in the others. Two healthy machines were called unreachable at 62 and 64 s, as the points were fetched, and teams fetch ahead. We did not find out how many attempts each of those explains.
 No rack was lost on separate machines.
 
 ### etcd no longer collapses, but ingests still fail
