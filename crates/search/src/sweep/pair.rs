@@ -53,6 +53,9 @@
 //! so does the forward `F` of a query whose reverse one has. The left side can wrap only if it is below the range, and so below any
 //! right side that is in it. That lets a needless pair pass, and no more.
 
+#[cfg(test)]
+mod tests;
+
 use std::borrow::Cow;
 
 use super::cluster::{
@@ -377,7 +380,8 @@ impl Sweep {
     ) -> usize {
         let mut limits = [Shorts([i16::MAX; LANES]); 2];
         for (limits, least) in limits.iter_mut().zip(least).take(WAYS) {
-            // The cast saturates, and may round up by under 1.
+            // The cast saturates, and may round up by under 1. A whole number of ticks that is at least a value is at least
+            // that value rounded up too, so the 1 is to spare.
             *limits = Shorts([(least / side.reaches.tick - SPARE_TICKS - 1.0) as i16; LANES]);
         }
         let (factor, limits, mut count) = (side.ticks_per_dot(simd), bytemuck::cast(limits), 0);

@@ -2,7 +2,7 @@
 
 #[path = "../../tests/shapes/mod.rs"]
 #[allow(clippy::duplicate_mod)]
-mod shapes;
+pub(super) mod shapes;
 
 mod nearest;
 
@@ -22,16 +22,22 @@ use crate::simd::{LANES, Portable, Simd, with_simd};
 use crate::{Ball, Index, Kernel, Omission, Points, ROUND_UP, squared_distance};
 use shapes::{Random, SHAPES};
 
-fn unit(random: &mut Random) -> f32 {
+pub(super) fn unit(random: &mut Random) -> f32 {
     random.below(1 << 24) as f32 / (1 << 23) as f32 - 1.0
 }
 
-fn pick<T: Copy>(random: &mut Random, values: &[T]) -> T {
+pub(super) fn pick<T: Copy>(random: &mut Random, values: &[T]) -> T {
     values[random.below(values.len())]
 }
 
 /// A cloud of `flat` dimensions at an angle. In a flat one, the line between two clusters leaves nothing to spare.
-fn cloud(random: &mut Random, rows: usize, dim: usize, flat: usize, [scale, offset]: [f32; 2]) -> Vec<f32> {
+pub(super) fn cloud(
+    random: &mut Random,
+    rows: usize,
+    dim: usize,
+    flat: usize,
+    [scale, offset]: [f32; 2],
+) -> Vec<f32> {
     let axes = Vec::from_iter((0..flat * dim).map(|_| unit(random)));
     let mut coords = vec![0.0; rows * dim];
     for row in coords.chunks_mut(dim) {
@@ -45,12 +51,12 @@ fn cloud(random: &mut Random, rows: usize, dim: usize, flat: usize, [scale, offs
     coords
 }
 
-fn space_of(vectors: Matrix, origin: &[f32], size: f64) -> Space {
+pub(super) fn space_of(vectors: Matrix, origin: &[f32], size: f64) -> Space {
     Space::new(vectors, origin, size, &Vec::from_iter((1..vectors.len() as u32).map(|row| [row - 1, row])))
 }
 
 /// Calls `found` with each query and position that a pair's sweep passes.
-fn sweep<S: Simd>(
+pub(super) fn sweep<S: Simd>(
     simd: S,
     space: &Space,
     block: &mut Block,
@@ -64,7 +70,7 @@ fn sweep<S: Simd>(
 }
 
 /// `centre + scale · bytes` of a member.
-fn decoded(cluster: &Cluster, axes: usize, member: usize) -> Vec<f64> {
+pub(super) fn decoded(cluster: &Cluster, axes: usize, member: usize) -> Vec<f64> {
     let (tile, centre) =
         (&cluster.tiles[member / LANES * (axes / 2 + 2)..], bytemuck::cast_slice::<_, f32>(&cluster.centre));
     let byte = |axis: usize| tile[axis / 2].0[member % LANES].to_le_bytes()[axis % 2] as i8;
@@ -73,7 +79,7 @@ fn decoded(cluster: &Cluster, axes: usize, member: usize) -> Vec<f64> {
     (0..axes).map(|axis| f64::from(centre[axis]) + f64::from(cluster.scale) * f64::from(byte(axis))).collect()
 }
 
-fn distance(a: &[f64], b: &[f64]) -> f64 {
+pub(super) fn distance(a: &[f64], b: &[f64]) -> f64 {
     a.iter().zip(b).map(|(a, b)| (a - b) * (a - b)).sum::<f64>().sqrt()
 }
 
