@@ -75,6 +75,17 @@ Scouts already sweep in `match`, since a part has enough sketches to make the gr
 ## Exactness
 
 The new bounds are the ticks, and the one comparison for both ways. Both are proved in `pair.rs`. Of six planted errors, the tests of single pairs caught two: no spare ticks in a front, and a limit that wraps.
-They missed 0.75 spare ticks in a front, 0 or 1 in marking tiles, and a forward limit that does not follow a reverse one to the least `i16`. Those four still need tests.
+They missed 0.75 spare ticks in a front, 0 or 1 in marking tiles, and a forward limit that does not follow a reverse one to the least `i16`.
+A whole sweep has other margins, which hid them. So `pair/tests.rs` now holds each bound by itself against the true lengths, and a second reading of both proofs found no hole.
+
+| Planted again | Result |
+|---|---|
+| 0.75, 1 or 1.25 spare ticks in a front | Caught. The proof needs 1.5, and the test checks that its cases use over 1.25. |
+| 0 or 1 ticks in all in marking tiles, where the code takes off 3 | Caught |
+| 2 ticks in all | Not an error. The comparison is of whole numbers, so the tick for the cast is to spare. |
+| The forward limit does not follow the reverse one | Caught. It takes one long radius in the group, and a pair on opposite sides of their centres. |
+
+Our first cases used only 1.15 ticks. A flat cloud gets four axes, and the bound on each byte then keeps products at half their range.
+
 With `KESTREL_SWEEP=1`, 39 fuzzed jobs on three kernels were exact. We did not time a whole dense job, nor the search at home by itself.
 Small jobs of `ledger`, an encoder, `broad` and 64 dimensions kept their digests. Pairs on one core took 0.92 to 1.02 of the CPU time, but the older side also lacked a later change to the search at home.
