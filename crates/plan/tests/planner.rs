@@ -462,6 +462,21 @@ fn a_cluster_with_racks_keeps_room_for_the_largest_or_says_that_it_cannot() {
 }
 
 #[test]
+fn a_large_cluster_keeps_room_for_a_rack_or_for_some_hosts_and_not_for_both() {
+    let points = points(100_000, |_, dice| cloud(7, dice));
+    let cluster = JobSpec { shards: 100, hosts: 100, host_workers_max: 1, ..job(&points, 100) };
+    let chosen = |regions, rack_workers_max, limit| {
+        let spec = JobSpec { regions, rack_workers_max, max_replication: Some(limit), ..cluster.clone() };
+        plan_times_larger(3000, spec, &points).summary.chosen
+    };
+    let full = chosen(Some(99), 0, 1.0);
+    // The loss of a rack of five is taken to repeat a tenth of the bytes.
+    let after_a_rack = 1.1 * full.replication;
+    let [roomy, tight] = [0.14, 0.0].map(|spare| chosen(None, 5, after_a_rack + spare));
+    assert!(roomy.layout.regions > 95 && tight.layout.regions < 95, "{full:?} {roomy:?} {tight:?}");
+}
+
+#[test]
 fn a_retry_keeps_to_what_is_left_of_the_limit_or_says_that_it_cannot() {
     let points = points(200_000, |_, dice| cloud(9, dice));
     let summary = |spent: f64| {

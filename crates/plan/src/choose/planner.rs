@@ -474,12 +474,17 @@ pub fn request(spec: &JobSpec, density: &DensityModel, regions: u32, is_clustere
 
 /// By how much a forecast's replication must fall, to keep to the disks, and to its limit with room for lost hosts
 /// and its own usual error, or else for its worst error.
+///
+/// The room is for the loss of some hosts or of a rack, and not of both. The copies that hasten a recovery get room for
+/// one host's regions. A rack's get what is left, since fewer regions would slow every night for the sake of a rare one.
 fn excess(spec: &JobSpec, outlook: &Outlook, lost_share_max: f64) -> f64 {
     let Forecast { layout, replication, disk_bytes, .. } = outlook.forecast;
-    let lost = lost_share(spec, layout.regions).min(lost_share_max);
-    let for_one_host = repeated_share(lost) * replication + lost.min(SMALL_LOSS_SHARE) * LOST_INDEX_COPIES;
-    let room = for_one_host
-        + further_lost_share(spec.host_count()) * REBUILT_REGION_COPIES
+    let [host, largest] =
+        [&without_racks(spec), spec].map(|spec| lost_share(spec, layout.regions).min(lost_share_max));
+    let copies = host.min(SMALL_LOSS_SHARE) * LOST_INDEX_COPIES;
+    let for_one = |lost| repeated_share(lost) * replication + copies;
+    let for_hosts = for_one(host) + further_lost_share(spec.host_count()) * REBUILT_REGION_COPIES;
+    let room = for_hosts.max(for_one(largest))
         + libm::hypot(outlook.replication_error, BORDER_BYTES_ERROR * outlook.boundary_replication);
     let room = room.max(worst_error(outlook));
     let overflow = (disk_bytes as f64 - disk(spec, spec.workers)) / spec.input_bytes().max(1) as f64;
