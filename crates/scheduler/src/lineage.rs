@@ -130,6 +130,11 @@ impl Lineage {
         self.ran.get(stage as usize)?.get(index as usize).copied()
     }
 
+    /// The same for each of a stage's tasks.
+    pub fn runs(&self, stage: Stage) -> &[bool] {
+        &self.ran[stage as usize]
+    }
+
     /// Whether every task that writes `kind` has run.
     pub fn is_complete(&self, kind: Kind) -> bool {
         self.graph

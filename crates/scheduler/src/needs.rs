@@ -67,6 +67,8 @@ impl Need {
 #[derive(Default)]
 pub struct Needs {
     needs: Vec<Need>,
+    /// By stage, where its tasks lie among those.
+    stages: Vec<Range<usize>>,
     /// A shard that is needed and cannot be read.
     pub lost_shard: Option<u32>,
 }
@@ -79,18 +81,28 @@ impl Needs {
 
     /// `None` if the task need not run.
     pub fn get(&self, task: TaskId) -> Option<&Need> {
-        self.needs.binary_search_by_key(&task, |need| need.task).ok().map(|at| &self.needs[at])
+        self.among(task.stage, task.index..task.index + 1).first()
     }
 
     /// Those of one stage whose indexes are in this range.
     pub fn among(&self, stage: Stage, indexes: Range<u32>) -> &[Need] {
-        let place = |index| self.needs.partition_point(|need| need.task < TaskId { stage, index });
-        &self.needs[place(indexes.start)..place(indexes.end)]
+        let needs = &self.needs[self.places(stage)];
+        // A task stands at its index, less the gaps before it. Most stages have none, or have no tasks left.
+        let gaps = needs.last().map_or(0, |last| last.task.index as usize + 1 - needs.len());
+        let place = |index: u32| {
+            let [low, high] = [gaps, 0].map(|gaps| (index as usize).saturating_sub(gaps).min(needs.len()));
+            low + needs[low..high].partition_point(|need| need.task.index < index)
+        };
+        &needs[place(indexes.start)..place(indexes.end)]
+    }
+
+    fn places(&self, stage: Stage) -> Range<usize> {
+        self.stages.get(stage as usize).cloned().unwrap_or_default()
     }
 
     /// The earliest round that others still wait for. Rounds overlap, and a redo does not go back to one.
     pub fn round(&self, graph: &Graph) -> u8 {
-        let stages = self.needs.chunk_by(|a, b| a.task.stage == b.task.stage);
+        let stages = self.stages.iter().map(|places| &self.needs[places.clone()]);
         let mut open =
             stages.filter(|needs| needs.iter().any(|need| !need.is_redo)).map(|needs| needs[0].task.stage);
         open.find(|stage| !graph.is_leaf(*stage))
@@ -99,7 +111,8 @@ impl Needs {
 
     /// Makes the stage's tasks wait, and says whether any was ready.
     pub fn hold_back(&mut self, stage: Stage) -> bool {
-        let needs = self.needs.iter_mut().filter(|need| need.task.stage == stage);
+        let places = self.places(stage);
+        let needs = self.needs[places].iter_mut();
         needs.map(|need| usize::from(std::mem::take(&mut need.is_ready))).sum::<usize>() > 0
     }
 
@@ -122,7 +135,7 @@ impl Needs {
 
     /// Whether any task of the stage must run.
     pub fn has_stage(&self, stage: Stage) -> bool {
-        !self.among(stage, 0..u32::MAX).is_empty()
+        !self.places(stage).is_empty()
     }
 }
 
@@ -197,50 +210,60 @@ impl Lineage {
         for FileId { kind, index } in self.availability().lost() {
             lost[kind as usize].push(Loss { index, is_missed: kind.class() == Class::Result });
         }
-        let mut needs = Vec::new();
-        for spec in self.graph().stages().iter().rev() {
-            needs.extend(self.stage_needs(spec.stage, &mut lost).into_iter().flatten().rev());
+        let specs = self.graph().stages();
+        let backwards =
+            Vec::from_iter(specs.iter().rev().map(|spec| self.stage_needs(spec.stage, &mut lost)));
+        let (mut needs, mut stages) = (Vec::with_capacity(backwards.iter().map(Vec::len).sum()), Vec::new());
+        for (spec, of_stage) in specs.iter().zip(backwards.into_iter().rev()) {
+            let start = needs.len();
+            needs.extend(of_stage);
+            stages.resize(spec.stage as usize, 0..0);
+            stages.push(start..needs.len());
         }
-        needs.reverse();
         let lost_shard = lost[Kind::Shard as usize].iter().find(|loss| loss.is_missed).map(|loss| loss.index);
-        Needs { needs, lost_shard }
+        Needs { needs, stages, lost_shard }
     }
 
-    /// The stage's needs by index, given that later stages have marked the losses that they miss.
-    fn stage_needs(&self, stage: Stage, lost: &mut [Vec<Loss>]) -> Vec<Option<Need>> {
+    /// The stage's needs, given that later stages have marked the losses that they miss.
+    fn stage_needs(&self, stage: Stage, lost: &mut [Vec<Loss>]) -> Vec<Need> {
         let spec = self.graph().spec(stage);
         let per_region = spec.is_regional().then(|| self.graph().tasks_per_region(stage));
-        let need = |index, is_redo, wanted| {
-            let (task, region) = (TaskId { stage, index }, per_region.map(|tasks| index / tasks));
-            Need { task, region, is_redo, is_shortened: false, has_leads: false, is_ready: true, wanted }
+        // Until the end, every task has an entry. One that need not run wants no output, and is not ready.
+        let need = |(index, &is_redo): (usize, &bool)| {
+            let task = TaskId { stage, index: index as u32 };
+            let (region, wanted) =
+                (per_region.map(|tasks| task.index / tasks), if is_redo { 0 } else { u32::MAX });
+            Need { task, region, is_redo, is_shortened: false, has_leads: false, is_ready: !is_redo, wanted }
         };
         let ((ran, all), is_missed) =
             (self.count(stage), |kind: &Kind| lost[*kind as usize].iter().any(|loss| loss.is_missed));
         if ran == all && !spec.outputs.iter().any(is_missed) {
             return Vec::new();
         }
-        let mut needs: Vec<_> = (0..self.graph().tasks(stage))
-            .map(|index| (self.has_run(stage, index) == Some(false)).then(|| need(index, false, u32::MAX)))
-            .collect();
+        let mut needs = Vec::from_iter(self.runs(stage).iter().enumerate().map(need));
         for (bit, &kind) in spec.outputs.iter().enumerate() {
             for loss in lost[kind as usize].iter().filter(|loss| loss.is_missed) {
-                needs[loss.index as usize].get_or_insert(need(loss.index, true, 0)).wanted |= 1 << bit;
+                let need = &mut needs[loss.index as usize];
+                (need.wanted, need.is_ready) = (need.wanted | 1 << bit, true);
             }
         }
         for &input in &spec.inputs {
             self.wait_for(stage, input, &mut needs, &mut lost[input.kind() as usize]);
         }
+        if ran > 0 {
+            needs.retain(|need| need.wanted != 0);
+        }
         needs
     }
 
     /// Marks the needs that must wait for this input, and the losses that they wait for.
-    fn wait_for(&self, stage: Stage, input: Input, needs: &mut [Option<Need>], lost: &mut [Loss]) {
-        fn block(need: Option<&mut Option<Need>>) -> bool {
-            need.and_then(Option::as_mut).map(|need| need.is_ready = false).is_some()
+    fn wait_for(&self, stage: Stage, input: Input, needs: &mut [Need], lost: &mut [Loss]) {
+        fn block(need: Option<&mut Need>) -> bool {
+            need.filter(|need| need.wanted != 0).map(|need| need.is_ready = false).is_some()
         }
         let all_must_wait = match input {
             Input::Earlier(kind) => {
-                for need in needs.iter_mut().flatten().filter(|need| need.is_redo) {
+                for need in needs.iter_mut().filter(|need| need.is_redo && need.wanted != 0) {
                     let is_lost = lost.iter().any(|loss| loss.index == need.task.index);
                     need.is_shortened =
                         !is_lost && self.file(FileId { kind, index: need.task.index }).is_some();
@@ -248,7 +271,7 @@ impl Lineage {
                 false
             }
             Input::Leads(kind) => {
-                for need in needs.iter_mut().flatten() {
+                for need in needs.iter_mut().filter(|need| need.wanted != 0) {
                     need.has_leads |= self.file(FileId { kind, index: need.task.index }).is_some()
                         && lost.binary_search_by_key(&need.task.index, |loss| loss.index).is_err();
                 }
@@ -259,7 +282,7 @@ impl Lineage {
                 if let Some(producer) = graph.producer(kind).filter(|_| !self.is_complete(kind)) {
                     let has_run = |index| self.has_run(producer.stage, index) == Some(true);
                     let has_begun = self.count(producer.stage).0 > 0;
-                    for need in needs.iter_mut().flatten().filter(|need| need.is_ready) {
+                    for need in needs.iter_mut().filter(|need| need.is_ready) {
                         need.is_ready = has_begun && graph.sources(need.task, input).all(has_run);
                     }
                 }
@@ -280,14 +303,14 @@ impl Lineage {
                     file.keys.iter().for_each(|key| loss.is_missed |= block(needs.get_mut(*key as usize)));
                 }
                 let is_delivered = self.is_delivered(kind);
-                for need in needs.iter_mut().flatten().filter(|need| need.is_ready) {
+                for need in needs.iter_mut().filter(|need| need.is_ready) {
                     need.is_ready = is_delivered(need.task.index);
                 }
                 false
             }
         };
         if all_must_wait {
-            needs.iter_mut().flatten().for_each(|need| need.is_ready = false);
+            needs.iter_mut().for_each(|need| need.is_ready = false);
         }
     }
 }

@@ -36,6 +36,9 @@ pub const PARTS_KEPT_BACK: usize = 2;
 pub const MIRRORS: usize = 3;
 /// Holders of a file that an attempt is told of. Chosen.
 pub const SOURCES_MAX: usize = 4;
+/// The input files that one step's assignments may list in all, at about 64 bytes of memory each. Every `index` reads from
+/// every shard, so among 4,000 machines one step would otherwise list 100 million. Chosen, so that 400 need only one step.
+pub const SOURCES_PER_STEP_MAX: usize = 1 << 20;
 /// Below this, a holder serves a file to every node in less time than a round of copies takes. Chosen.
 pub const BROADCAST_BYTES_PER_HOLDER_MAX: u64 = 16 << 20;
 /// Readers wait no longer than this for a broadcast's copies. Chosen.

@@ -23,6 +23,9 @@ pub struct Graph {
     stages: Vec<StageSpec>,
     /// How many are not optional.
     required: usize,
+    /// By stage, its place in `stages`; and by kind, that of its producer. A scheduler looks these up for every task.
+    places: [Option<u8>; 256],
+    producers: [Option<u8>; 256],
     shards: u32,
     id_buckets: u32,
     layout: Layout,
@@ -47,7 +50,13 @@ impl Graph {
         }
         let layout = plan.map_or(Layout::UNPLANNED, |plan| plan.chosen.layout);
         let required = stages.partition_point(|spec| spec.stage < Stage::Lighten);
-        let graph = Graph { stages, required, shards: spec.shards, id_buckets: spec.id_buckets(), layout };
+        let (mut places, mut producers) = ([None; 256], [None; 256]);
+        for (place, spec) in (0..).zip(&stages) {
+            places[spec.stage as usize] = Some(place);
+            spec.outputs.iter().for_each(|kind| _ = producers[*kind as usize].get_or_insert(place));
+        }
+        let (shards, id_buckets) = (spec.shards, spec.id_buckets());
+        let graph = Graph { stages, required, places, producers, shards, id_buckets, layout };
         assert!(graph.stages.is_sorted_by(|a, b| a.stage < b.stage), "the stages are out of order");
         graph.stages.iter().for_each(|stage| graph.check(stage));
         graph
@@ -97,12 +106,14 @@ impl Graph {
     }
 
     /// `None` if this job has no such stage.
+    #[inline]
     pub fn get(&self, stage: Stage) -> Option<&StageSpec> {
-        self.stages.iter().find(|spec| spec.stage == stage)
+        self.places[stage as usize].map(|place| &self.stages[usize::from(place)])
     }
 
     /// # Panics
     /// If this job has no such stage.
+    #[inline]
     pub fn spec(&self, stage: Stage) -> &StageSpec {
         self.get(stage).unwrap_or_else(|| panic!("this job has no stage {stage:?}"))
     }
@@ -120,6 +131,7 @@ impl Graph {
     }
 
     /// How many tasks each region has in a stage that works on regions.
+    #[inline]
     pub fn tasks_per_region(&self, stage: Stage) -> u32 {
         match self.spec(stage).width {
             Width::Parts => self.layout.segments * self.layout.parts,
@@ -130,6 +142,7 @@ impl Graph {
     }
 
     /// The indexes of one region's tasks in a stage that works on regions.
+    #[inline]
     pub fn tasks_of(&self, stage: Stage, region: u32) -> Range<u32> {
         region * self.tasks_per_region(stage)..(region + 1) * self.tasks_per_region(stage)
     }
@@ -160,8 +173,9 @@ impl Graph {
     }
 
     /// `None` for the job's input, and for a kind that this job does not write.
+    #[inline]
     pub fn producer(&self, kind: Kind) -> Option<&StageSpec> {
-        self.stages.iter().find(|spec| spec.outputs.contains(&kind))
+        self.producers[kind as usize].map(|place| &self.stages[usize::from(place)])
     }
 
     /// The stages that must run, and list `kind` as an input.
@@ -181,6 +195,7 @@ impl Graph {
     }
 
     /// The indexes of the files that the task may read for this input. Of a shuffle, it reads only those that hold its key.
+    #[inline]
     pub fn sources(&self, TaskId { stage, index }: TaskId, input: Input) -> Range<u32> {
         let producer = || self.producer(input.kind()).map(|spec| spec.stage);
         match input {
@@ -195,12 +210,14 @@ impl Graph {
     }
 
     /// The tasks of a stage that is divided at least as finely, whose work falls within this task's.
+    #[inline]
     fn within(&self, TaskId { stage, index }: TaskId, finer: Stage) -> Range<u32> {
         let edge = |index: u32| (index * self.tasks_per_region(finer)).div_ceil(self.tasks_per_region(stage));
         edge(index)..edge(index + 1)
     }
 
     /// The inverse of [`Self::sources`]: the tasks of `stage` that may read file `index` for this input.
+    #[inline]
     pub fn consumers(&self, stage: Stage, input: Input, index: u32) -> Range<u32> {
         match input {
             Input::Own(_) | Input::Earlier(_) | Input::Leads(_) => index..index + 1,
