@@ -67,9 +67,9 @@ fn the_recorded_full_load_rebuilds_a_region_in_two_fifths_of_the_time() {
     assert!((0.32..0.4).contains(&loss), "the rebuild took {loss} of the real time");
 }
 
-#[test]
-fn a_lost_region_is_sketched_once_more_and_its_neighbours_do_not_wait_for_its_match() {
-    let scaling = Scaling { machines: Some(40), bytes: 0.5, has_true_forecast: true, ..Scaling::NONE };
+/// Returns when the lost region's `refine` ended, when the last `measure` outside its team began, and when its `match` ended.
+fn rebuild_with_a_team(match_time: f64) -> [f64; 3] {
+    let scaling = Scaling { machines: Some(40), bytes: 0.5, has_true_forecast: true, match_time };
     let model = Model::recorded(Record::new(&full_load(), scaling).unwrap());
     let loss = Loss { after: Some(Stage::Refine), seconds: 0.0, region: Some(7) };
     let report = Scenario::of(vec![loss]).run(&model).ending.unwrap();
@@ -90,6 +90,17 @@ fn a_lost_region_is_sketched_once_more_and_its_neighbours_do_not_wait_for_its_ma
     let is_busy =
         |node| others().any(|span| span.node == node && span.start < refined + 1.0 && span.end > refined);
     assert!(others().all(|span| span.end <= refined || is_busy(span.node.clone())));
+    let last_measure = others().map(|span| span.start).fold(0.0, f64::max);
+    assert!(last_measure > sketched, "no neighbour had to wait at all");
+    [refined, last_measure, matched]
+}
+
+#[test]
+fn a_lost_region_is_sketched_once_more_and_its_neighbours_do_not_wait_for_its_match() {
+    rebuild_with_a_team(1.0);
+    // A team ends the recorded `match` before the owner has sketched, so only a longer one could be waited for.
+    let [refined, last_measure, matched] = rebuild_with_a_team(2.0);
+    assert!(refined < matched && last_measure < matched, "{refined} and {last_measure} s, against {matched}");
 }
 
 #[test]
@@ -126,6 +137,21 @@ fn a_recorded_job_with_scouts_and_four_losses_takes_about_its_real_time() {
     let (report, job) = four_losses();
     let ratio = job.seconds / report.seconds;
     assert!((0.85..1.0).contains(&ratio), "the replay took {ratio} times as long");
+}
+
+#[test]
+fn the_indexes_of_a_larger_job_begin_over_several_steps() {
+    let scaling = Scaling { machines: Some(450), ..Scaling::NONE };
+    let model = Model::recorded(Record::new(&recorded("1200m-400-machines-in-order"), scaling).unwrap());
+    let report = Scenario { step_seconds: 1.0, ..Scenario::of(Vec::new()) }.run(&model).ending.unwrap();
+    let indexings = report.timeline.iter().filter(|span| span.task.stage == Stage::Index);
+    let mut starts = Vec::from_iter(indexings.map(|span| span.start));
+    starts.sort_by(f64::total_cmp);
+    // Each lists every shard, and a step lists about a million files.
+    let fitting = (1usize << 20).div_ceil(model.spec.shards as usize);
+    let first = starts.partition_point(|start| *start == starts[0]);
+    assert!(first <= fitting && fitting < starts.len(), "{first} of {} began at once", starts.len());
+    assert!(starts[starts.len() - 1] < starts[0] + 3.0, "{starts:?}");
 }
 
 #[test]
