@@ -121,6 +121,14 @@ def test_a_row_hides_only_among_more_of_its_day_than_chance_gives():
     assert neighbours_that_hide(20, 40_000_000, 80_000_000) == 20 and neighbours_that_hide(1, 10, 300) == 1
 
 
+def test_the_clock_names_no_time_left_while_the_night_catches_up():
+    lines, yesterday = [], {"steps": [{"name": "search", "outcome": "done", "seconds": 3600}]}
+    clock = Clock([yesterday], None, lines.append, pytest.fail)
+    clock.begin("verify")
+    clock.begin("catch-up")
+    assert lines[0].startswith("verify, about ") and lines[1:] == ["catch-up"]
+
+
 def test_the_clock_warns_as_soon_as_it_expects_to_miss_and_only_once():
     warnings, due = [], datetime.now().astimezone() + timedelta(hours=10)
     yesterday = {

@@ -82,20 +82,24 @@ class Clock:
 
     def seconds_left(self) -> float | None:
         """None until an earlier night or the main job has shown how long that takes."""
-        if (search := self._usual.get("search")) is None:
+        if "search" not in self._usual:
             return None
-        current, *later = (
-            self._usual.get(name, STEPS[name] * search)
-            for name in list(STEPS)[list(STEPS).index(self._name) :]
-        )
-        return max(0.0, current - (time.monotonic() - self._began)) + sum(later)
+        later = list(STEPS)[list(STEPS).index(self._name) + 1 :]
+        return max(0.0, self._left_of_step()) + sum(map(self._seconds_of, later))
+
+    def _seconds_of(self, step: str) -> float:
+        return self._usual.get(step, STEPS[step] * self._usual["search"])
+
+    def _left_of_step(self) -> float:
+        return self._seconds_of(self._name) - (time.monotonic() - self._began)
 
     def _look(self) -> None:
         with self._lock:
-            left = self.seconds_left()
-            self._show(
-                self._name + ("" if left is None else f", about {format_seconds(left)} left for the night")
-            )
+            # Once a step has outlasted its usual time, what is left is only a lower bound.
+            if (left := self.seconds_left()) is None or self._left_of_step() <= 0:
+                self._show(self._name)
+            else:
+                self._show(f"{self._name}, about {format_seconds(left)} left for the night")
             end = datetime.now().astimezone() + timedelta(seconds=left or 0)
             if self._due and end > self._due:
                 due, self._due = self._due, None

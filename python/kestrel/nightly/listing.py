@@ -85,7 +85,8 @@ class Listing:
         # The order of a sum of floats must not depend on which node answers first.
         table = pa.table(values).take(pc.sort_indices(found["id"]))
         totals = table.group_by("place", use_threads=False).aggregate(list(sums.values())).sort_by("place")
-        return dict(zip(map(self.name, sums), totals.drop_columns("place").columns, strict=True))
+        columns = map(_without_noise, totals.drop_columns("place").columns)
+        return dict(zip(map(self.name, sums), columns, strict=True))
 
     def _worst_rows(self) -> tuple[np.ndarray, np.ndarray]:
         """The ids of each card's listed row and of its next worst, and for each the card's place in the list."""
@@ -136,6 +137,13 @@ class Listing:
         for name in self.kept_names:
             table = table.append_column(name, kept[name])
         return table
+
+
+def _without_noise(sums: pa.ChunkedArray) -> pa.ChunkedArray:
+    """Adding floats spoils their last digits, so that 302.68 would be listed as 302.6799999999999."""
+    if not pa.types.is_floating(sums.type):
+        return sums
+    return pa.chunked_array([[each and float(f"{each:.13g}") for each in sums.to_pylist()]], sums.type)
 
 
 _IS_NUMBER = pa.types.is_integer, pa.types.is_floating, pa.types.is_decimal

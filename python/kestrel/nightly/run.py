@@ -113,6 +113,7 @@ class _Night:
             step["detail"] = [f"added batch {each}" for each in self._ingest()]
         with self._step("search") as step:
             window = self._search(searches.of_window(settings, self._days.first, day), step)
+            step["detail"] = searches.frozen_counts(window)
             covered = coverage.covered_by(window)
             read = [batch for batch in self._batches() if batch.folder in set(window.report["batch_folders"])]
             sizes = Sizes(settings, self._expired, read, window.rows.batches.left_out.counts())

@@ -15,6 +15,7 @@ from kestrel.cluster.jobs.window import Window
 from kestrel.cluster.storage.results import JobResult
 from kestrel.cluster.verify import service
 from kestrel.core.options import JobOptions
+from kestrel.core.units import format_count
 from kestrel.io.value_list import read_values
 from kestrel.nightly.settings import Settings
 from kestrel.verify.check import Effort
@@ -45,6 +46,16 @@ def frozen(settings: Settings, etcd: Etcd) -> dict[str, list[Any]]:
     kind = without.column_types(etcd, settings.dataset).get(settings.by, "")
     values = read_values(str(settings.frozen), settings.by, kind)
     return {settings.by: values} if values else {}
+
+
+def frozen_counts(result: JobResult) -> list[str]:
+    """A misspelt card is refused only if it would be listed. Otherwise these counts alone show that its rows stayed."""
+    listed = result.report.get("without") or {"columns": {}}
+    return [
+        f"frozen: {count['matched']:,} of {count['values']:,} values matched, "
+        f"and left out {format_count(listed['rows'], 'row')}"
+        for count in listed["columns"].values()
+    ]
 
 
 def current(config: Config, etcd: Etcd, request: starting.Request) -> JobResult | None:

@@ -27,7 +27,7 @@ def write(rig, age: int, vectors: np.ndarray, cards: list[str]) -> None:
         "id": ids,
         "vector": list(vectors.astype(np.float32)),
         "card_id": cards,
-        "amount": ids % 7 + 0.5,
+        "amount": (ids % 7 * 100 + 13) / 100,
     }
     pq.write_table(pa.table(columns), feed / "part.parquet")
 
@@ -86,10 +86,11 @@ def test_frozen_fraud_vouches_for_nothing_and_a_list_keeps_its_evidence(rig):
         "new",
         "30",
     )
-    assert float(own["day_amount"]) == sum(row % 7 + 0.5 for row in range(30))
+    assert own["day_amount"] == "88.9"  # Adding them as floats gives 88.89999999999998.
     assert float(own["k_distance"]) < 0.1 and float(own["past_distance"]) > 5
     assert [(step["name"], step["outcome"]) for step in record["steps"]] == [(name, "done") for name in STEPS]
     assert record["exit_code"] == 0 and (rig.folder / f"backups/{day}.etcd").exists()
+    assert record["steps"][2]["detail"] == ["frozen: 1 of 1 values matched, and left out 30 rows"]
     (entry,) = record["lists"]
     assert not entry["warnings"]
     assert (entry["batches"], entry["release"]) == ([days_ago(1), day], kestrel.__version__)
