@@ -24,6 +24,7 @@ To follow the method, read [prior-work](designs/prior-work.md), [half-depth-exch
 - **The straggler ratio** is the busiest worker's time over the mean. **The digest** is a hash of all of a result's rows, whatever their order, so runs with one digest gave one answer.
 - **The load**, said of a machine, is its load average. Most runs shared 32 cores with other work, so their CPU times and bytes are worth more than their wall times.
 - **The promise check** is `tests/faults`. **The independent verifier** is a NumPy brute force that was written apart from Kestrel, and is not in this repository; `kestrel verify` does the same work.
+- **An independent check,** or **a second reader,** is a language model that had not written the code in question. No person took part.
 
 | Dataset | Its 24 dimensions hold | Shape |
 |---|---|---|

@@ -4,7 +4,7 @@
 The check had begun the fault "failed fsync" after 59 s, which ended one member of etcd as it should. It never ended that fault, and so never went on.
 
 **Cause.** That fault has strace fail the calls. The check waited without a limit for strace to report each process, and again for it to exit. Nothing else in that fault waits.
-Which of the two it was is not known, since strace's log went with the sandbox.
+Which of the two it was is not known, since strace's log was not kept.
 
 A later trial made strace hang in 13 of 392 tries.
 

@@ -1,6 +1,6 @@
 # A task whose worker was killed fetched all its points again
 
-**Found by** a tester of replication, as a lead.
+**Found by** an independent check of replication, as a lead.
 
 **How it showed.** A worker was killed in `index`, and the region's points counted twice.
 

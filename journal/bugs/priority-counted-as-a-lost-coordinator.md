@@ -1,6 +1,6 @@
 # Each change of priority counted as a lost coordinator
 
-**Found by** a tester of stopped jobs, as a lead.
+**Found by** an independent check of stopped jobs, as a lead.
 
 **How it showed.** Sixteen changes of priority during one long task would fail the job.
 

@@ -30,7 +30,7 @@ The pages on racks and notice became `hosts.md`, those on resuming and feeds `jo
 
 A model that had written the pages then followed them on one machine: three hosts, three nights, a restore over a working etcd, and another after all of etcd's data was deleted, with one host off. Every step worked.
 The pages had not said that a named `frozen` file must exist, that the first night lists every day of the window, what a backup or a host is called, or that a restore needs every control host to run or be named as off. They now do.
-That reader was not new to the pages, so this is weaker than a stranger's trial.
+That reader was not new to the pages, so [a stranger's trial](../measurements/reading-as-a-new-user.md#the-short-manual-and-kestrel-night) followed.
 
 ## What the manual no longer spells out
 

@@ -3,7 +3,7 @@
 ## The problem
 
 Each node handed over its own files, and the supervisor waited for the nodes that happened to run. A node went by the catalog's lists, and left early whenever it judged that waiting was useless.
-Four rounds of guards each closed one such judgement ([during a restore](../bugs/notice-during-a-restore.md), [with an orphan](../bugs/notice-left-with-an-orphan.md)), and testers then showed seven ways
+Four rounds of guards each closed one such judgement ([during a restore](../bugs/notice-during-a-restore.md), [with an orphan](../bugs/notice-left-with-an-orphan.md)), and independent checks then showed seven ways
 in which real hosts still left with the last copies of acknowledged files, most of their notice unused, and exit code 0.
 
 ## The rule
@@ -66,7 +66,7 @@ These were judged by reasoning, and only the first was ever built.
 - A file is sent from memory, twelve at a time for each disk or two above 32 MiB, and the target then reads it once more.
 - Python's own start, before the command's first line, still ends on SIGTERM. Such a host has served nothing, and the signal shows in its exit status.
 
-In the testers' stories on one crowded machine, with seven hosts, those with notice left after 0.9 s (crashed node), 1.3 s (starting), 2.3 s (orphans) and 3.5 s (failing disk), and no file was lost.
+In those checks' stories on one crowded machine, with seven hosts, those with notice left after 0.9 s (crashed node), 1.3 s (starting), 2.3 s (orphans) and 3.5 s (failing disk), and no file was lost.
 
 ## Tests
 

@@ -40,7 +40,7 @@ wait for it to give up the old one, or it answers and has no data.
 before it has a second voter, the other two are restored, and one of them crosses over with an empty disk. We then asked for a third host as a witness, and in 1 story of 15,000 the witness had just been added.
 
 **A third was in the model.** A cold start waits for no retired host, and a restore on one was refused only if a better host was on. The pairs had held such a catalog. When they went,
-the model of restores was told that the operator never makes one. A tester then did: two drained spares were restored on after a true write-off, the members came back cut off from them, and both
+the model of restores was told that the operator never makes one. An independent check then did: two drained spares were restored on after a true write-off, the members came back cut off from them, and both
 catalogs acknowledged. That restore is now refused (`cold_start.founders`), and the model's operator does all that the command allows. We did not demand two hosts that are not retired, which
 would leave no way to restore on the last spare and a drained one.
 

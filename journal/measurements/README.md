@@ -51,7 +51,7 @@ These are in order of time. The first five ran `cards`, with the earlier exchang
 | [promises-one-by-one](promises-one-by-one.md) | What exactly is promised, what checks it, and did it hold? | 129 promises, each with its latest verdict. | Yes. |
 | [verdicts-by-promise](verdicts-by-promise.md) | What evidence stands behind each verdict, and does the check catch planted bugs? | The counts for each of 73 promises. All fourteen planted bugs were caught. | For the commits that it names. |
 | [second-reading-of-cones](second-reading-of-cones.md) | Why had two jobs of one seed other digests? | Their processors made other inputs. No lost neighbour was found, and two weakened tests were mended. | For the commits that it names. |
-| [reading-as-a-new-user](reading-as-a-new-user.md) | Can a model that has only the manual run three nights? | Yes. It was stopped once, by hosts on loopback addresses that needed `--name`. | For the manual of that day. |
+| [reading-as-a-new-user](reading-as-a-new-user.md) | Can a model that has only the manual run three nights? | Yes, in both trials. The second also lost the catalog, compared the short manual with the long one, and varied the files that a night reads. | For the manual of each day. |
 | [exceptions-in-the-documents](exceptions-in-the-documents.md) | Where did the documents promise less, or disagree? | 39 places, each mended, unavoidable or open. | Yes. |
 | [checks-of-every-promise](checks-of-every-promise.md) | Do all the promises hold after the fixes? | Five checks, their finds, and the leads that are left. | For the commits that it names. |
 | [checks-of-the-final-code](checks-of-the-final-code.md) | Do the promises hold in the end, and what did all the fixes cost? | The checks, the scripts, the main job beside `91b70f1`, and the leads that are left. | For the commits that it names. |

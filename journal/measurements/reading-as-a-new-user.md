@@ -23,3 +23,37 @@ Its outline was right, with three faults:
 - It missed that a scout of `match` filters by rank, and drops the sketches that have no candidate.
 
 `ARCHITECTURE.md` already states the first two.
+
+## The short manual, and `kestrel night`
+
+Another model, which had seen only the README and `docs/` of `e16ab453`, rehearsed three hosts on loopback addresses, and later added three.
+It ran three nights on `cardholders 20000`, stopped every host, deleted all of etcd's data, restored the backup of the *second* night, and ran the fourth before it adopted the orphans.
+It changed only paths and the first port. Every command worked as the manual says, except as below, and no batch or result was lost. It did not try systemd or Ansible, and read the HTML page only as text.
+
+| What stopped or misled it | What changed |
+|---|---|
+| No page said what a feed must hold, or what the list's columns mean. Pairs of equal scores looked like a fault. | `nightly.md` has both. |
+| `explain`, as the manual gave it, showed a card of the view `past` with harmless rows of other days. | The page says which job to ask, and names `--batch`. |
+| `day_amount` was 302.6799999999999, in the list and on the page. | A sum of floats is given to 13 digits. |
+| For 28 s of catching up, the night said "about 0.00 s left". | A step that has outlasted its usual time shows no forecast. |
+| `kestrel restore FILE` on a host said that no cluster is named. | The page sets `KESTREL_CLUSTER`, and the installation puts `kestrel` on the `PATH`. |
+| The night before the adoption ingested the orphan's feed again, listed its own day, and exited with 4. The next gave the orphan's day a `.late` list, though it had gained no row. | The page says to adopt first, and what happens otherwise. The second list stays: a list knows its batches by their folders, and one list too many is the safe error. |
+
+### What the rewrite had dropped
+
+The model then read the manual of `2ea7419c` beside the new one. Nearly all that was gone is in a command's `--help` or in [the list of dropped rules](../designs/manual.md#what-the-manual-no-longer-spells-out). About fifteen facts went back, in a sentence each. These matter most:
+
+- With three copies, the loss of two members of etcd still needs a restore.
+- A night must wait for every host's slice.
+- A restored catalog does not show newer batches until they are adopted.
+- `etcd found` succeeds with no host running.
+- Another program that lists a bucket sees files before the commit.
+
+### Files as people save them
+
+Six lists of cards were saved again in 228 ways, as spreadsheets and editors would, and given to `outliers --exclude`. They had integer or text cards, with or without a header. `night.toml` was saved in 28 ways, and loaded.
+
+- **Nothing crashed, and no variant that kept its values gave another list.** One that wrapped a card in a terminal's colour codes matched nothing, and only the count showed it.
+- **Nine ordinary forms were refused,** each with its line: spaces around a text card, decomposed accents, an exponent, and a second column without a header. [That is the design](../designs/strict-lists.md), and it stays.
+- **`run --without` refuses no near miss.** It reads the same files, but with a space after each card it left out no row, and said "0 of 5 values matched". The manual had implied a refusal, and now says to read that note.
+  A night did not even print the note, so a misspelt frozen card that was not listed stayed in the jobs unseen. It now gives the count, and `DAY.json` keeps it. It does not warn, since frozen cards leave the window in time.

@@ -1,6 +1,6 @@
 # Second readings of the fixes after `99d274fb`
 
-The fixes changed several rules, and so their tests. Two testers tried to make the real programs lose data or answer wrongly, and judged each changed test from its diff.
+The fixes changed several rules, and so their tests. Two models that had not written them tried to make the real programs lose data or answer wrongly, and judged each changed test from its diff.
 **Both were models that had not written that code.** They mended their own finds, so their verdicts do not cover those mends.
 
 ## Finds
@@ -68,7 +68,7 @@ What they saw and left is in [the known issues](../../docs/known-issues.md).
 
 ## A reading of the mends
 
-A third model, which had not written them either, read the diffs of the testers' mends and of `df030afa` and `23fd5244`, and ran nothing.
+A third model, which had not written them either, read the diffs of the first two's mends and of `df030afa` and `23fd5244`, and ran nothing.
 It found one fault in them: the check of `9b27fe2e` took a node that did not answer for one without orphans.
 
 ## Not covered
