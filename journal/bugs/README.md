@@ -354,6 +354,7 @@ The entries go by component. Within each, those that lost data, gave a wrong ans
 
 ## Stores, repair, notice and `drain`
 
+- [A moment without threads ended a node's repair for good](panic-ended-a-background-loop.md)
 - **Lost data:** [Hosts with notice left with their last copies during a restore](notice-during-a-restore.md)
 - **Lost data:** [Both copies lay in one rack while the hosts' files differed](both-copies-in-one-rack.md)
 - **Lost data:** [Hosts with notice took the last copies with them](last-copies-left-with-their-hosts.md)

@@ -24,7 +24,7 @@ def keep_running(
             except (KestrelError, OSError) as error:
                 log.warning("%s: %s", name, error)
                 stop.wait(0.5)
-            except Exception:
+            except BaseException:  # A panic in Rust is no `Exception`, and a refused thread causes one.
                 log.exception("%s failed, and starts again", name)
                 stop.wait(1)
 
