@@ -137,6 +137,9 @@ pub const DOUBT_SECONDS: f64 = 1.0;
 
 /// How often the budget, stealing, loans of cores and garbage collection are seen to. Chosen, to be short beside a part.
 pub const PLANNING_INTERVAL_SECONDS: f64 = 0.1;
+/// That work grows with the nodes, so a large cluster leaves this long for each instead, and it takes the same share of the
+/// coordinator's core at any size. Chosen; see `journal/designs/cheap-steps.md`.
+pub const PLANNING_INTERVAL_SECONDS_PER_NODE: f64 = 0.001;
 /// Adding 1.0 to the replication must shorten the job by this share of its time, even where the limit
 /// leaves room. Simulated; see `journal/designs/stealing.md`.
 pub const TIME_SHARE_PER_REPLICATION: f64 = 0.4;
