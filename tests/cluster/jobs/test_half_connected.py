@@ -3,6 +3,7 @@
 from types import SimpleNamespace
 
 from kestrel.cluster.catalog.records import COORDINATOR
+from kestrel.cluster.etcd import stall
 from kestrel.cluster.jobs.reach import Reach
 
 from tests.cluster.conftest import Rig
@@ -66,6 +67,26 @@ def test_a_leader_of_etcd_whose_link_drops_full_packets_gives_way(machines):
     leader = machines.cluster.etcd_leader(machines.commands.status())
     with leader.dropping(outgoing="meta length > 1400"):
         Rig.until(lambda: night_commits(machines))
+
+
+@on_machines(large=False)
+def test_a_leader_of_etcd_that_receives_no_full_packets_gives_way(machines):
+    """Small writes go on being committed, and the job's record never arrives."""
+    machines.client.ingest("cards", Rig.points(100))
+    leader = machines.cluster.etcd_leader(machines.commands.status())
+    with leader.dropping("meta length > 1400"):
+        Rig.until(lambda: night_commits(machines))
+        machines.commands.wait_for(lambda status: machines.cluster.etcd_leader(status) not in (None, leader))
+
+
+@on_machines(large=False)
+def test_a_leader_of_etcd_is_not_blamed_for_the_link_of_another_host(machines):
+    """The test is the leader's supervisor, and judges by the number of its looks alone."""
+    stall._SECONDS_MIN = 0
+    watcher, leading, (faulty, sound, *_) = stall.Stall(machines.commands.config), (1, 1, 0), machines.hosts
+    with faulty.dropping("meta length > 1400"):
+        assert not any(watcher.loses_full_packets(leading, [faulty.name, sound.name]) for _ in range(5))
+        Rig.until(lambda: watcher.loses_full_packets(leading, [faulty.name]))
 
 
 @on_machines(large=False)

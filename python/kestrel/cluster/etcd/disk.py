@@ -125,10 +125,18 @@ def ask_host(config: Config, name: str, body: str = "", kept: web.Kept | None = 
 
 
 def ask_hosts(
-    config: Config, hosts: Iterable[str] = (), exact: bool = False, kept: web.Kept | None = None
+    config: Config,
+    hosts: Iterable[str] = (),
+    exact: bool = False,
+    kept: web.Kept | None = None,
+    padded_to: int = 0,
 ) -> dict[str, Report]:
-    """The reports of those of `hosts` that answer. By default it asks all control hosts."""
+    """The reports of those of `hosts` that answer. By default it asks all control hosts.
+
+    A request that is not `exact` may be `padded_to` some bytes, and its answer is then as long.
+    """
     names = list(hosts) or [host.name for host in config.control_hosts]
+    body = "exact" if exact else " " * padded_to
     with ThreadPoolExecutor(len(names)) as pool:
-        reports = pool.map(lambda name: ask_host(config, name, "exact" * exact, kept), names)
+        reports = pool.map(lambda name: ask_host(config, name, body, kept), names)
         return {name: report for name, report in zip(names, reports, strict=True) if report}

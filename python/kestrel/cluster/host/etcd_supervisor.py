@@ -51,6 +51,8 @@ _MEMBERS_SECONDS = 2.0
 _FAILURES_MAX = 2
 #: The longest pause between two starts on the same data, and between two on an empty disk, which may set 128 MB aside.
 _RESUME_PAUSE_SECONDS_MAX, _JOIN_PAUSE_SECONDS_MAX = 16, 1024
+#: How long the others have to elect a successor to a leader that was stopped. Were it back sooner, it might win again.
+_SUCCESSION_SECONDS = 10
 
 
 class EtcdSupervisor:
@@ -88,7 +90,7 @@ class EtcdSupervisor:
         #: Why the last start failed, and how many in a row have ended as they do on damaged files.
         self._failure, self._crashes = "", 0
         self._waiting, self._watches_waited = "", 0
-        self._stall = Stall()
+        self._stall, self._away_until = Stall(self._config), 0.0
         #: The id of the learner that this host waits behind, and when its host last answered.
         self._learner = 0, 0.0
         self._members_due = 0.0
@@ -107,7 +109,7 @@ class EtcdSupervisor:
         return report
 
     def answer(self, body: bytes) -> str:
-        """This host's `Report`, in JSON."""
+        """This host's `Report`, in JSON. Blanks make it as long as the request: see `stall`."""
         report = self._report(exact=body == b"exact")
         report = report._replace(
             is_running=self._registry.find("etcd") is not None,
@@ -120,7 +122,7 @@ class EtcdSupervisor:
             retired=self._retired.read(),
             hosts=self._hosts,
         )
-        return json.dumps(cold_start.as_reported(report, self._generation_at_start))
+        return json.dumps(cold_start.as_reported(report, self._generation_at_start)).ljust(len(body))
 
     def take_word(self, body: bytes) -> str:
         """A disk that is vouched for counts as one that has been watched: for as long as its log does not shrink."""
@@ -161,9 +163,15 @@ class EtcdSupervisor:
                 with contextlib.suppress(Rejected):
                     self._own.put(REACHED + self._me, self._reached)
             except UnavailableError:
-                if self._stall.is_long(self._own.client.status(1.0)) and self._other_hosts:
-                    log.warning("stopping this member of etcd, which leads but commits nothing")
-                    self._registry.kill("etcd")
+                if self._stall.commits_nothing(self._own.client.status(1.0)) and self._other_hosts:
+                    return self._depose("commits nothing")
+            if self._stall.loses_full_packets(self._own.client.status(1.0), reports.keys() - {self._me}):
+                self._depose("loses full packets: check this host's MTU")
+
+    def _depose(self, why: str) -> None:
+        log.warning("stopping this member of etcd, which leads but %s", why)
+        self._away_until = time.monotonic() + _SUCCESSION_SECONDS
+        self._registry.kill("etcd")
 
     def step(self) -> None:
         """Starts the member if it may, and returns when it has stopped."""
@@ -187,6 +195,8 @@ class EtcdSupervisor:
             desired = self._others.get(DESIRED_MEMBERS).value
         except UnavailableError:
             desired = None
+        if not desired and time.monotonic() < self._away_until:
+            return
         reports = self._ask_hosts(exact=not desired) or {self._me: self._report()}
         own, latest = self._compare(reports)
         latest = max(latest, desired["generation"] if desired else 0)
