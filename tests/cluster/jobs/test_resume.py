@@ -32,6 +32,7 @@ def shared_rig(start_module_rig):
     rig.client.ingest("cloud", cloud(40_000))
     rig.client.ingest("small", rig.points(300))
     rig.calm = rig.client.run("cloud", "calm", **OPTIONS).report
+    rig.client.delete("calm")  # So whichever test comes first finds no job, as the others do.
     return rig
 
 
