@@ -7,16 +7,16 @@ use crate::simd::{Ints, Simd};
 
 /// The addresses of pairs of cache lines that will soon be read.
 #[derive(Default)]
-pub(super) struct Fetches {
+pub(crate) struct Fetches {
     addresses: Vec<usize>,
     fetched: usize,
 }
 
 impl Fetches {
     #[inline(always)]
-    pub fn add(&mut self, lines: &[Ints]) {
-        let first = lines.as_ptr().addr();
-        self.addresses.extend((0..lines.len().div_ceil(2)).map(|pair| first + pair * size_of::<[Ints; 2]>()));
+    pub fn add<T>(&mut self, values: &[T]) {
+        let (first, step) = (values.as_ptr().addr(), size_of::<[Ints; 2]>());
+        self.addresses.extend((0..size_of_val(values).div_ceil(step)).map(|pair| first + pair * step));
     }
 
     /// Takes up to `count` addresses off the queue, each of which the caller should give to [`fetch`].
@@ -33,13 +33,19 @@ impl Fetches {
         for &address in &self.addresses[self.fetched..] {
             fetch(simd, address);
         }
+        self.clear();
+    }
+
+    /// Forgets all that are left.
+    #[inline(always)]
+    pub fn clear(&mut self) {
         self.addresses.clear();
         self.fetched = 0;
     }
 }
 
 #[inline(always)]
-pub(super) fn fetch<S: Simd>(simd: S, address: usize) {
+pub(crate) fn fetch<S: Simd>(simd: S, address: usize) {
     let line = std::ptr::without_provenance::<Ints>(address);
     simd.prefetch(line);
     simd.prefetch(line.wrapping_add(1));

@@ -58,6 +58,7 @@ use crate::patch::{Patch, REPEATED, copies};
 use crate::simd::{LANES, Simd, vectorised};
 use crate::{Cancelled, Lists};
 pub use column::thread_bytes;
+pub(crate) use fetches::{Fetches, fetch};
 pub(crate) use first_limits::first_limits;
 pub use flat::flat_neighbours;
 pub(crate) use join::Join;

@@ -3,7 +3,6 @@
 use std::borrow::Cow;
 use std::sync::OnceLock;
 
-use bytemuck::cast_slice;
 use rayon::prelude::*;
 
 use super::cluster::{Cluster, NEVER, REACH_MAX, ROUNDING, Reaches, raise};
@@ -13,17 +12,16 @@ use super::pair::{self, Block, Sweep};
 use super::space::Space;
 use crate::layout::Matrix;
 use crate::patch::REPEATED;
+use crate::query::Fetches;
 use crate::simd::{Floats, LANES, Simd, vectorised};
 use crate::{Ball, Cancelled};
 
 /// A block has this share of a group's members.
 const BLOCK_SHARE: f64 = 0.7;
 /// Lloyd's passes over the queries.
-const BLOCK_PASSES: usize = 3;
+const BLOCK_PASSES: usize = 2;
 /// A block's scale is at least this share of the median group's. A finer one would only widen the range of `G`.
 const BLOCK_SCALE_SHARE_MIN: f32 = 0.8;
-/// A batch of so many blocks uses most of a group, so it asks for the next while it meets the one in hand.
-const BLOCKS_TO_FETCH_AHEAD: usize = 8;
 /// The most queries of a join whose candidates one thread holds at a time. Each group is fetched from memory once for all of them.
 pub(crate) const SWEPT_AT_ONCE: usize = 16_384;
 
@@ -156,11 +154,13 @@ pub(crate) struct Sweeper {
     pub(super) sweep: Box<Sweep>,
     /// Those of the group in hand.
     reaches: Reaches,
+    /// The next group. The more strips one group has, the more of the next is fetched, and the more it is likely to be used.
+    fetches: Fetches,
 }
 
 impl Default for Sweeper {
     fn default() -> Self {
-        Self { sweep: bytemuck::zeroed_box(), reaches: Reaches::default() }
+        Self { sweep: bytemuck::zeroed_box(), reaches: Reaches::default(), fetches: Fetches::default() }
     }
 }
 
@@ -201,12 +201,13 @@ impl Sweeper {
                 simd,
                 set_reaches(simd, &groups.space, group, (radii, longest), omitted, &mut self.reaches)
             );
-            let ((next_number, next), shares) = (near[(place + 1) % near.len()], blocks.len());
-            let next_radii = batch.radii.by_group[next_number].get().map_or(&[][..], Vec::as_slice);
-            for (share, (first, block)) in blocks.iter_mut().enumerate() {
-                if shares >= BLOCKS_TO_FETCH_AHEAD {
-                    vectorised!(simd, fetch_share(simd, next, next_radii, share, shares));
-                }
+            let (next_number, next) = near[(place + 1) % near.len()];
+            self.fetches.clear();
+            self.fetches.add(batch.radii.by_group[next_number].get().map_or(&[][..], Vec::as_slice));
+            self.fetches.add(&next.cluster.tiles);
+            self.fetches.add(&next.rows);
+            self.fetches.add(&next.entries);
+            for (first, block) in &mut blocks {
                 let mut found = |pairs: &[[u16; 2]], reaches: &mut Reaches| {
                     for [query, point] in pairs.iter().map(|pair| pair.map(usize::from)) {
                         if !found(*first + query, group.entries[point]) {
@@ -214,27 +215,16 @@ impl Sweeper {
                         }
                     }
                 };
-                self.sweep.run(simd, groups.space.axes / 2, block, (group, &self.reaches), &mut found);
+                self.sweep.run(
+                    simd,
+                    groups.space.axes / 2,
+                    block,
+                    (group, &self.reaches),
+                    (&mut found, &mut self.fetches),
+                );
             }
         }
         Some(())
-    }
-}
-
-/// Asks for one of so many `shares` of a group and its radii.
-#[inline(always)]
-fn fetch_share<S: Simd>(simd: S, group: &Group, radii: &[Floats], share: usize, shares: usize) {
-    let all: [&[u8]; 4] = [
-        cast_slice(&group.cluster.tiles),
-        cast_slice(&group.rows),
-        cast_slice(&group.entries),
-        cast_slice(radii),
-    ];
-    for bytes in all {
-        let lines = bytes.len().div_ceil(size_of::<Floats>());
-        for line in lines * share / shares..lines * (share + 1) / shares {
-            simd.prefetch(&bytes[line * size_of::<Floats>()]);
-        }
     }
 }
 

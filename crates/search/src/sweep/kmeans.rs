@@ -19,9 +19,10 @@ const SAMPLED_PER_PART: usize = 96;
 const SAMPLE_PASSES: usize = 4;
 /// A part is split again if it is over this many times the size that is asked for.
 const OVERSIZE: f64 = 1.45;
-/// A row may move to so many clusters, which are chosen anew every so many passes.
+/// A row may move to so many clusters, and in the last pass to so many. One that stays in the wrong cluster sticks out towards
+/// the right one, and a sweep pays for whatever sticks out farthest.
 const NEARBY: usize = 32;
-const NEARBY_PASSES: usize = 3;
+const NEARBY_LAST: usize = 128;
 /// A row that lies over this many times as far from its centre as the median one, and this many units, would coarsen the bytes
 /// of all the others. Such rows make clusters of their own.
 const OUTLYING_RATIO: f32 = 2.5;
@@ -56,14 +57,20 @@ impl<S: Simd> KMeans<'_, S> {
         reach: impl Fn(u32) -> f32 + Sync,
     ) -> Option<Vec<Vec<u32>>> {
         let mut clusters = self.split(rows, (OVERSIZE * self.size as f64) as usize);
-        let mut centres: Vec<f32> = clusters.par_iter().flat_map_iter(|rows| self.mean(rows)).collect();
-        let mut nearby = Vec::new();
-        for pass in 0..if clusters.len() > 1 { passes } else { 0 } {
-            (!(self.cancelled)()).then_some(())?;
-            if pass % NEARBY_PASSES == 0 {
-                nearby = self.nearby(&centres);
+        if clusters.len() > 1 {
+            let mut centres: Vec<f32> = clusters.par_iter().flat_map_iter(|rows| self.mean(rows)).collect();
+            let nearby = self.nearby(&centres, NEARBY);
+            for _ in 1..passes {
+                (!(self.cancelled)()).then_some(())?;
+                clusters = self.improve(clusters, &nearby, &mut centres);
             }
-            clusters = self.improve(clusters, &nearby, &mut centres);
+            (!(self.cancelled)()).then_some(())?;
+            let nearby = self.nearby(&centres, NEARBY_LAST);
+            let assign = |(rows, nearby): (&Vec<u32>, &Vec<u32>)| {
+                self.assign(rows, &self.some_of(&centres, nearby), None)
+            };
+            let labels = clusters.par_iter().zip(&nearby).map(assign).collect();
+            clusters = regroup(clusters, labels, &nearby);
         }
         let most = (2 * self.size).min(MEMBERS_MAX);
         let parts = clusters.into_par_iter().flat_map_iter(|rows| self.split(rows, most));
@@ -88,11 +95,12 @@ impl<S: Simd> KMeans<'_, S> {
         let seed = |part: usize| self.vectors.row(chosen[(2 * part + 1) * chosen.len() / (2 * count)]);
         let mut centres = Vec::from_iter((0..count).map(seed)).concat();
         for _ in 0..SAMPLE_PASSES {
-            let sums = self.assign(&chosen, &centres).1;
+            let mut sums = Sums::new(count, self.vectors.dim);
+            self.assign(&chosen, &centres, Some(&mut sums));
             self.move_centres(&sums, &mut centres);
         }
         let labels: Vec<u8> =
-            rows.par_chunks(ROWS_AT_ONCE).flat_map_iter(|rows| self.assign(rows, &centres).0).collect();
+            rows.par_chunks(ROWS_AT_ONCE).flat_map_iter(|rows| self.assign(rows, &centres, None)).collect();
         let mut parts = vec![Vec::new(); count];
         rows.iter().zip(labels).for_each(|(&row, label)| parts[usize::from(label)].push(row));
         if parts.iter().any(|part| part.len() > rows.len() - rows.len() / 32 - 1) {
@@ -103,8 +111,8 @@ impl<S: Simd> KMeans<'_, S> {
         parts.into_par_iter().flat_map_iter(|part| self.split(part, most)).collect()
     }
 
-    /// For each centre, the nearest ones, itself first.
-    fn nearby(self, centres: &[f32]) -> Vec<Vec<u32>> {
+    /// For each centre, the nearest so many, itself first.
+    fn nearby(self, centres: &[f32], count: usize) -> Vec<Vec<u32>> {
         let centres = Matrix { dim: self.vectors.dim, coords: centres };
         let all = Vec::from_iter(0..centres.len() as u32);
         let nearest = |&own: &u32| {
@@ -112,7 +120,7 @@ impl<S: Simd> KMeans<'_, S> {
             let mut keys = Vec::from_iter(
                 squared.zip(0..).map(|(squared, other)| (other != own, squared.to_bits(), other)),
             );
-            let count = NEARBY.min(keys.len());
+            let count = count.min(keys.len());
             keys.select_nth_unstable(count - 1);
             keys[..count].sort_unstable();
             keys[..count].iter().map(|key| key.2).collect()
@@ -120,33 +128,33 @@ impl<S: Simd> KMeans<'_, S> {
         all.par_iter().map(nearest).collect()
     }
 
+    /// The centres with these numbers.
+    fn some_of(self, centres: &[f32], numbers: &[u32]) -> Vec<f32> {
+        let centres = Matrix { dim: self.vectors.dim, coords: centres };
+        Vec::from_iter(numbers.iter().map(|&number| centres.row(number))).concat()
+    }
+
     /// One of Lloyd's passes.
     fn improve(self, clusters: Vec<Vec<u32>>, nearby: &[Vec<u32>], centres: &mut [f32]) -> Vec<Vec<u32>> {
         let dim = self.vectors.dim;
         let assign = |(rows, nearby): (&Vec<u32>, &Vec<u32>)| {
-            let centres = Matrix { dim, coords: centres };
-            self.assign(rows, &Vec::from_iter(nearby.iter().map(|&other| centres.row(other))).concat())
+            let mut sums = Sums::new(nearby.len(), dim);
+            (self.assign(rows, &self.some_of(centres, nearby), Some(&mut sums)), sums)
         };
-        let assigned: Vec<_> = clusters.par_iter().zip(nearby).map(assign).collect();
+        let (labels, sums): (_, Vec<_>) = clusters.par_iter().zip(nearby).map(assign).unzip();
         let mut all = Sums::new(clusters.len(), dim);
-        for ((_, sums), nearby) in assigned.iter().zip(nearby) {
+        for (sums, nearby) in sums.into_iter().zip(nearby) {
             for ((&to, count), totals) in nearby.iter().zip(&sums.counts).zip(sums.totals.chunks_exact(dim)) {
                 all.counts[to as usize] += count;
                 all.totals[to as usize * dim..].iter_mut().zip(totals).for_each(|(sum, total)| *sum += total);
             }
         }
         self.move_centres(&all, centres);
-        let mut moved = Vec::from_iter(all.counts.iter().map(|&count| Vec::with_capacity(count as usize)));
-        for ((rows, (labels, _)), nearby) in clusters.into_iter().zip(assigned).zip(nearby) {
-            rows.into_iter()
-                .zip(labels)
-                .for_each(|(row, label)| moved[nearby[usize::from(label)] as usize].push(row));
-        }
-        moved
+        regroup(clusters, labels, nearby)
     }
 
-    /// The number of each row's nearest centre.
-    fn assign(self, rows: &[u32], centres: &[f32]) -> (Vec<u8>, Sums) {
+    /// The number of each row's nearest centre, to whose `sums` it is added.
+    fn assign(self, rows: &[u32], centres: &[f32], mut sums: Option<&mut Sums>) -> Vec<u8> {
         let (Self { simd, space, vectors, .. }, dim) = (self, self.vectors.dim);
         let (count, origin) = (centres.len() / dim, &centres[..dim]);
         // Half the squared distance from a centre, less a term that is the same for all.
@@ -160,8 +168,7 @@ impl<S: Simd> KMeans<'_, S> {
             }
             starts[number / TOGETHER][number % TOGETHER] = norm / 2.0;
         }
-        let (mut labels, mut sums) = (Vec::with_capacity(rows.len()), Sums::new(count, dim));
-        let mut tile = vec![Floats::default(); dim];
+        let (mut labels, mut tile) = (Vec::with_capacity(rows.len()), vec![Floats::default(); dim]);
         vectorised!(
             simd,
             for (number, tile_rows) in rows.chunks(LANES).enumerate() {
@@ -186,11 +193,13 @@ impl<S: Simd> KMeans<'_, S> {
                 }
                 for (&row, label) in tile_rows.iter().zip(simd.truncate(nearest).0) {
                     labels.push(label as u8);
-                    sums.add(simd, label as usize, vectors.row(row), &space.origin);
+                    if let Some(sums) = &mut sums {
+                        sums.add(simd, label as usize, vectors.row(row), &space.origin);
+                    }
                 }
             }
         );
-        (labels, sums)
+        labels
     }
 
     /// Moves each centre that has rows to their mean.
@@ -255,6 +264,21 @@ impl<S: Simd> KMeans<'_, S> {
         keys.sort_unstable();
         (keys.iter().map(|&key| key as u32).collect(), outliers)
     }
+}
+
+/// Moves each row to the cluster that its label names, among those `nearby` its own.
+fn regroup(clusters: Vec<Vec<u32>>, labels: Vec<Vec<u8>>, nearby: &[Vec<u32>]) -> Vec<Vec<u32>> {
+    let mut counts = vec![0; clusters.len()];
+    for (labels, nearby) in labels.iter().zip(nearby) {
+        labels.iter().for_each(|&label| counts[nearby[usize::from(label)] as usize] += 1);
+    }
+    let mut moved = Vec::from_iter(counts.into_iter().map(Vec::with_capacity));
+    for ((rows, labels), nearby) in clusters.into_iter().zip(labels).zip(nearby) {
+        rows.into_iter()
+            .zip(labels)
+            .for_each(|(row, label)| moved[nearby[usize::from(label)] as usize].push(row));
+    }
+    moved
 }
 
 impl Sums {

@@ -23,7 +23,7 @@ use super::shortlists::{Offer, Shortlisted, Shortlists, entry_of, square};
 use crate::Lists;
 use crate::layout::Matrix;
 use crate::patch::REPEATED;
-use crate::query::{Search, Wanted, with_workers};
+use crate::query::{Fetches, Search, Wanted, with_workers};
 use crate::simd::{Floats, Shorts, Simd, TUNED_DIM, prefetch_row, specialised, vectorised};
 
 /// The rounds end with a group's nearest so many. All the rest make a last one.
@@ -331,7 +331,13 @@ impl<'a, S: Simd> Nearest<'a, S> {
                 changes = Some(self.offer(*own, waiting));
             }
         };
-        sweep.run(self.simd, self.groups.space.axes / 2, block, (points, reaches), &mut found);
+        sweep.run(
+            self.simd,
+            self.groups.space.axes / 2,
+            block,
+            (points, reaches),
+            (&mut found, &mut Fetches::default()),
+        );
         if changes
             .is_some_and(|changes| (changes - asker.changes) * MEMBERS_PER_CHANGE > queries.cluster.count)
         {

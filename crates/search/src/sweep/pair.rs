@@ -57,14 +57,16 @@
 mod tests;
 
 use std::borrow::Cow;
+use std::ops::Range;
 
 use super::cluster::{
     BYTE_MAX, Cluster, Image, MEMBERS_MAX, NEVER, ROUNDING, Reaches, SCALE_MIN, dots, scale_for,
 };
 use super::groups::Group;
 use super::space::AXES_MAX;
+use crate::query::{Fetches, fetch};
 use crate::simd::{
-    Floats, Ints, LANES, Shorts, Simd, first_lanes, fold_lanes, pair, set_bits, specialised, unrolled,
+    Floats, Ints, LANES, Lanes, Shorts, Simd, first_lanes, fold_lanes, pair, specialised, unrolled,
     vectorised,
 };
 
@@ -79,6 +81,8 @@ const OUTER_SHELLS: usize = 4;
 const HELD_WORDS: usize = 4;
 /// A projection asks for its tiles so far ahead.
 const TILES_AHEAD: usize = 6;
+/// So many of the caller's [`Fetches`] are begun before each strip's tests, which hide their delay.
+const FETCHES_PER_STRIP: usize = 8;
 /// Over three roundings of half a tick, with room for those of the floats around them.
 const SPARE_TICKS: f32 = 2.0;
 /// Points are sorted into at most so many steps along the line, with about so many points in each.
@@ -94,8 +98,12 @@ type List = [i32; MEMBERS_MAX + STRIP];
 
 /// Pairs are handed over once there are so many.
 const PAIRS_MAX: usize = 512;
-/// They are never more than this.
-pub(super) const PAIRS_ROOM: usize = PAIRS_MAX + STRIP;
+/// The results of tests are read once there are so many. Reading those of each strip would cost several mispredicted branches.
+const TESTS_HELD: usize = 1024;
+/// Room for those, for the tests of one more strip, and for the list of the next.
+const TESTS_ROOM: usize = TESTS_HELD + 2 * MEMBERS_MAX + STRIP;
+/// A test is listed as its query, plus this for each strip before its own.
+const PER_STRIP: i32 = 1 << 16;
 
 /// A cluster in the role of the queries.
 pub(super) struct Block<'a> {
@@ -127,15 +135,17 @@ pub(super) struct Sweep {
     fronts: [[f32; 2]; STRIPS_MAX + 1],
     /// The strips, each with two of [`Cluster::tiles`] side by side, but without norms.
     strips: [Ints; STRIPS_MAX * (WORDS_MAX + 1) + 1],
-    /// The queries that reach the strip in hand, and how far each is ahead.
-    active: [List; 3],
+    /// The tests whose results are yet to be read, and then those of the *active* queries, which reach the strip in hand.
+    tests: [i32; TESTS_ROOM],
+    /// How far each active query is ahead, in each way.
+    ahead: [List; 2],
     /// For each query, `F` in each way, in both halves.
     limits: [[Ints; TILES_MAX]; 2],
-    /// For each active query, the points of the strip in hand that have passed, as [`Simd::halves_at_most`] tells them.
-    passed: [Ints; TILES_MAX],
-    /// The places of the active queries with which some have.
-    hits: List,
-    pairs: [[u16; 2]; PAIRS_ROOM],
+    /// For each test, the points of its strip that have failed, in the order of [`Simd::halves_at_most`].
+    failed: [Ints; TESTS_ROOM / LANES],
+    /// The places of the tests in which some have passed.
+    hits: [i32; TESTS_ROOM],
+    pairs: [[u16; 2]; PAIRS_MAX],
 }
 
 /// The line between two clusters.
@@ -185,20 +195,20 @@ struct Terms {
 }
 
 impl Sweep {
-    /// Gives `found` each pair that (1) holds for, once, and a few more.
+    /// Gives `found` each pair that (1) holds for, once, and a few more. Meanwhile it begins some of the `fetches`.
     pub fn run<S: Simd>(
         &mut self,
         simd: S,
         words: usize,
         block: &mut Block,
         points: (&Group, &Reaches),
-        found: Found,
+        (found, fetches): (Found, &mut Fetches),
     ) {
         let Some(line) = vectorised!(simd, self.draw_line(simd, words, block, points)) else { return };
         if block.reaches.has_reverse() && points.1.has_reverse() {
-            vectorised!(simd, self.run_ways::<S, 2>(simd, words, line, block, points, found));
+            vectorised!(simd, self.run_ways::<S, 2>(simd, words, line, block, points, (found, fetches)));
         } else {
-            vectorised!(simd, self.run_ways::<S, 1>(simd, words, line, block, points, found));
+            vectorised!(simd, self.run_ways::<S, 1>(simd, words, line, block, points, (found, fetches)));
         }
     }
 
@@ -211,7 +221,7 @@ impl Sweep {
         line: Line,
         block: &mut Block,
         (group, reaches): (&Group, &Reaches),
-        found: Found,
+        (found, fetches): (Found, &mut Fetches),
     ) {
         specialised!(words in [8, 10, 12], {
             let per_dot = line.norm.sqrt().recip();
@@ -230,34 +240,31 @@ impl Sweep {
             let best = self.make_strips::<S, WAYS>(simd, words, count, terms, group);
             let mut active = self.list_queries::<S, WAYS>(simd, words, (queries, query_tiles), terms, best);
             // A test is so long that few of its own loads would be under way at once.
-            for &query in &self.active[2][..active] {
+            for &query in &self.tests[..active] {
                 let row = block.raised.as_ptr().wrapping_add(query as usize * words);
                 simd.prefetch(row);
                 simd.prefetch(row.wrapping_add(words - 1));
             }
-            let mut pairs = 0;
+            let mut held = 0;
             for strip in 0..count.div_ceil(STRIP) {
                 if active == 0 {
                     break;
                 }
-                self.test::<S, WAYS>(simd, words, strip, active, best, &block.raised);
-                for hit in 0..self.list_hits(simd, active) {
-                    let at = self.hits[hit] as usize % MEMBERS_MAX;
-                    let (query, passed) = (self.active[2][at], self.passed[at / LANES].0[at % LANES] as u32);
-                    for bit in set_bits(passed & 0xFF00_00FF | passed.swap_bytes() & 0x00FF_FF00) {
-                        let place = strip * STRIP + bit;
-                        self.pairs[pairs] = [query as u16, self.order[place] as u16];
-                        pairs += usize::from(place < count);
-                    }
-                    if pairs >= PAIRS_MAX {
-                        found(&self.pairs[..std::mem::take(&mut pairs)], &mut block.reaches);
-                    }
+                // The next list comes first, so that its length is known long before the loop over it ends.
+                let tests = held..held + active;
+                active = self.keep_reaching::<S, WAYS>(simd, tests.clone(), needed(line.gap, self.fronts[strip + 1]));
+                held = tests.end;
+                for &address in fetches.take(FETCHES_PER_STRIP) {
+                    fetch(simd, address);
                 }
-                active = self.keep_reaching::<S, WAYS>(simd, active, needed(line.gap, self.fronts[strip + 1]));
+                vectorised!(simd, self.test::<S, WAYS>(simd, words, strip, tests, best, &block.raised));
+                if held >= TESTS_HELD {
+                    vectorised!(simd, self.hand_over(simd, held, count, &mut block.reaches, found));
+                    self.tests.copy_within(held..held + active, 0);
+                    held = 0;
+                }
             }
-            if pairs > 0 {
-                found(&self.pairs[..pairs], &mut block.reaches);
-            }
+            vectorised!(simd, self.hand_over(simd, held, count, &mut block.reaches, found));
         })
     }
 
@@ -343,7 +350,7 @@ impl Sweep {
         simd: S,
         words: usize,
         side: Side,
-        tiles: std::ops::Range<usize>,
+        tiles: Range<usize>,
     ) -> [f32; 2] {
         if tiles.is_empty() {
             return [NEVER; 2];
@@ -438,7 +445,7 @@ impl Sweep {
     #[inline(always)]
     fn count_into_order<S: Simd>(&mut self, simd: S, count: usize, (rows, width): (&[Shorts], usize)) {
         let buckets = (count / POINTS_PER_BUCKET).next_power_of_two().min(BUCKETS_MAX);
-        let (shift, chosen) = (16 + (BUCKETS_MAX / buckets).ilog2(), &self.chosen[..count]);
+        let (shift, chosen) = (16 + BUCKETS_MAX.ilog2() - buckets.ilog2(), &self.chosen[..count]);
         let bucket = |entry: i32| (entry >> shift) as usize % BUCKETS_MAX;
         let (mut starts, mut end) = ([0u32; BUCKETS_MAX], 0);
         for &entry in chosen {
@@ -546,10 +553,10 @@ impl Sweep {
             let mask = either_above::<S, WAYS>(simd, ahead, least);
             let norms = simd.widen(side.cluster.tiles[tile * (words + 2) + words + 1]);
             let own = simd.mul_add(norms, simd.splat(of_norm), simd.mul(along, simd.splat(of_along)));
-            simd.compress_numbers(mask, (tile * LANES) as i32, &mut self.active[2][count..]);
+            simd.compress_numbers(mask, (tile * LANES) as i32, &mut self.tests[count..]);
             let mut limits = [simd.splat(0.0); 2];
             for (way, limits) in limits.iter_mut().enumerate().take(WAYS) {
-                simd.compress(mask, ahead[way].as_ints(), &mut self.active[way][count..]);
+                simd.compress(mask, ahead[way].as_ints(), &mut self.ahead[way][count..]);
                 let reach = simd
                     .max(simd.add(side.reaches.tiles[tile][way], simd.splat(line.slack)), simd.splat(0.0));
                 let start = simd.add(own, simd.splat(starts[way]));
@@ -568,14 +575,14 @@ impl Sweep {
         count
     }
 
-    /// Tests a strip against the first `active` queries, whose words are `raised`.
+    /// Makes some `tests` of one strip, given the queries' `raised` words.
     #[inline(always)]
     fn test<S: Simd, const WAYS: usize>(
         &mut self,
         simd: S,
         words: usize,
         number: usize,
-        active: usize,
+        tests: Range<usize>,
         best: [f32; 2],
         raised: &[i32],
     ) {
@@ -587,61 +594,89 @@ impl Sweep {
             }
         }
         let [forward, reverse]: [Ints; 2] = bytemuck::cast(credits);
-        let strip = &self.strips[number * (words + 1)..][..=words];
-        let (start, to_reverse) =
-            (simd.add_pairs(strip[words], forward), simd.sub_pairs_saturating(reverse, forward));
-        // A copy that no store can touch stays in registers, as far as they go.
-        let mut held = [Ints::default(); HELD_WORDS];
-        unrolled!(at in words.min(HELD_WORDS), held[at % HELD_WORDS] = strip[at]);
         let limits: &[[i32; MEMBERS_MAX]; 2] = bytemuck::cast_ref(&self.limits);
-        let passed: &mut [u32; MEMBERS_MAX] = bytemuck::cast_mut(&mut self.passed);
-        for (&query, passed) in self.active[2][..active].iter().zip(passed) {
-            let query = query as usize % MEMBERS_MAX;
-            let (row, mut sums) = (&raised[query * words..query * words + words], start);
-            unrolled!(at in words, sums = simd.dot_halves(sums, simd.splat_int(row[at]), *held.get(at).unwrap_or(&strip[at])));
-            let mut limit = simd.splat_int(limits[0][query]);
-            if WAYS == 2 {
-                limit = simd.min_pairs(
-                    limit,
-                    simd.sub_pairs_saturating(simd.splat_int(limits[1][query]), to_reverse),
-                );
+        let failed: &mut [u32] = &mut bytemuck::cast_slice_mut(&mut self.failed)[tests.clone()];
+        specialised!(words in [8, 10, 12], {
+            // LLVM would otherwise add an index to each address, which costs Intel a further operation for each.
+            let strip = &std::hint::black_box(&self.strips[number * (words + 1)..])[..=words];
+            let (start, to_reverse) =
+                (simd.add_pairs(strip[words], forward), simd.sub_pairs_saturating(reverse, forward));
+            // A copy that no store can touch stays in registers, as far as they go.
+            let mut held = [Ints::default(); HELD_WORDS];
+            unrolled!(at in words.min(HELD_WORDS), held[at % HELD_WORDS] = strip[at]);
+            for (&test, failed) in self.tests[tests].iter().zip(failed) {
+                let query = test as usize % MEMBERS_MAX;
+                let (row, mut sums) = (&raised[query * words..query * words + words], start);
+                unrolled!(at in words, sums = simd.dot_halves(sums, simd.splat_int(row[at]), *held.get(at).unwrap_or(&strip[at])));
+                let mut limit = simd.splat_int(limits[0][query]);
+                if WAYS == 2 {
+                    limit = simd.min_pairs(limit, simd.sub_pairs_saturating(simd.splat_int(limits[1][query]), to_reverse));
+                }
+                *failed = !simd.halves_at_most(limit, sums);
             }
-            *passed = simd.halves_at_most(limit, sums);
-        }
+        })
     }
 
-    /// Lists those of the first `active` queries with which some point has passed, and counts them.
+    /// Gives `found` the pairs that have passed the first `held` tests. The strips have `count` points.
     #[inline(always)]
-    fn list_hits<S: Simd>(&mut self, simd: S, active: usize) -> usize {
-        let (least, mut count) = (simd.splat_int(i32::MIN), 0);
-        for (&passed, first) in self.passed.iter().zip((0..active).step_by(LANES)) {
-            let mask = !simd.at_most(simd.add_ints(passed, least), least) & first_lanes(active - first);
-            simd.compress_numbers(mask, first as i32, &mut self.hits[count..]);
-            count += mask.count_ones() as usize;
+    fn hand_over<S: Simd>(
+        &mut self,
+        simd: S,
+        held: usize,
+        count: usize,
+        reaches: &mut Reaches,
+        found: Found,
+    ) {
+        let (least, mut hits, mut pairs) = (simd.splat_int(i32::MIN), 0, 0);
+        for (&failed, first) in self.failed.iter().zip((0..held).step_by(LANES)) {
+            // That difference wraps to the least integer only if all bits are set.
+            let mask = !simd.at_most(simd.sub_ints(simd.splat_int(i32::MAX), failed), least)
+                & first_lanes(held - first);
+            simd.compress_numbers(mask, first as i32, &mut self.hits[hits..]);
+            hits += mask.count_ones() as usize;
         }
-        count
+        let failed: &mut [u32; TESTS_ROOM] = bytemuck::cast_mut(&mut self.failed);
+        // How many points pass a test is as good as random. So each round takes one of every test, and no branch depends on it.
+        while hits > 0 {
+            for hit in 0..std::mem::take(&mut hits) {
+                let at = self.hits[hit] as usize;
+                let (test, bit) = (self.tests[at], failed[at].trailing_ones() as usize);
+                let place = (test / PER_STRIP) as usize * STRIP + [0, 16, 8, 24][bit / 8 % 4] + bit % 8;
+                self.pairs[pairs % PAIRS_MAX] = [test as u16, self.order[place % MEMBERS_MAX] as u16];
+                pairs += usize::from(place < count);
+                failed[at] |= failed[at].wrapping_add(1);
+                self.hits[hits] = at as i32;
+                hits += usize::from(failed[at] != u32::MAX);
+                if pairs == PAIRS_MAX {
+                    found(&self.pairs[..std::mem::take(&mut pairs)], reaches);
+                }
+            }
+        }
+        if pairs > 0 {
+            found(&self.pairs[..pairs], reaches);
+        }
     }
 
-    /// Keeps those of the first `active` queries that are more than `least` ahead, and counts them.
+    /// Lists the tests of the next strip after the `tests` of this one, and counts them. They are of the queries that are more than `least` ahead.
     #[inline(always)]
     fn keep_reaching<S: Simd, const WAYS: usize>(
         &mut self,
         simd: S,
-        active: usize,
+        tests: Range<usize>,
         least: [f32; 2],
     ) -> usize {
+        let load = |list: &[i32]| Lanes(*list.first_chunk().expect("each list has room to spare"));
         let mut count = 0;
-        for first in (0..active).step_by(LANES) {
-            let mut values = [Ints::default(); 3];
-            for list in (0..WAYS).chain([2]) {
-                values[list].0.copy_from_slice(&self.active[list][first..][..LANES]);
+        for first in (0..tests.len()).step_by(LANES) {
+            let ahead = [load(&self.ahead[0][first..]), load(&self.ahead[WAYS - 1][first..])];
+            let mask = either_above::<S, WAYS>(simd, [ahead[0].as_floats(), ahead[1].as_floats()], least)
+                & first_lanes(tests.len() - first);
+            let next = simd.add_ints(load(&self.tests[tests.start + first..]), simd.splat_int(PER_STRIP));
+            simd.compress(mask, next, &mut self.tests[tests.end + count..]);
+            simd.compress(mask, ahead[0], &mut self.ahead[0][count..]);
+            if WAYS == 2 {
+                simd.compress(mask, ahead[1], &mut self.ahead[1][count..]);
             }
-            let mask = either_above::<S, WAYS>(simd, [values[0].as_floats(), values[1].as_floats()], least)
-                & first_lanes(active - first);
-            for (&values, list) in values.iter().zip(&mut self.active).take(WAYS) {
-                simd.compress(mask, values, &mut list[count..]);
-            }
-            simd.compress(mask, values[2], &mut self.active[2][count..]);
             count += mask.count_ones() as usize;
         }
         count

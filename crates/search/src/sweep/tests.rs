@@ -66,7 +66,7 @@ pub(super) fn sweep<S: Simd>(
     let mut each = |pairs: &[[u16; 2]], _: &mut Reaches| {
         pairs.iter().for_each(|&[query, point]| found(query.into(), points.0.entries[usize::from(point)]));
     };
-    Sweeper::default().sweep.run(simd, space.axes / 2, block, points, &mut each);
+    Sweeper::default().sweep.run(simd, space.axes / 2, block, points, (&mut each, &mut Default::default()));
 }
 
 /// `centre + scale · bytes` of a member.
