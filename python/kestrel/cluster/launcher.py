@@ -91,6 +91,7 @@ class ActorLauncher:
 
     def run(self) -> None:
         """Never returns: the process ends when the head changes."""
+        control_hosts = {host.name for host in self._config.control_hosts}
         while True:
             self._changed.clear()
             members = self._membership.members()
@@ -109,7 +110,9 @@ class ActorLauncher:
             due = [
                 m for m in members.values() if not (m.worker or m.name in self._starting or m.name in paused)
             ]
-            for member in sorted(due, key=lambda member: self._overdue[member.name])[: self._room()]:
+            # The control hosts come first, so that all the candidates for coordinator stand together.
+            due.sort(key=lambda member: (self._overdue[member.name], member.host not in control_hosts))
+            for member in due[: self._room()]:
                 self._starting[member.name] = self._start(member)
             self._changed.wait(0.25 if self._starting or paused else None)
             time.sleep(0.01)  # Gathers the changes when hundreds of nodes start at once.

@@ -18,6 +18,7 @@ from kestrel.cluster.host import pulse, ray_launch
 from kestrel.cluster.jobs import staffing
 from kestrel.cluster.node import join_pauses
 from kestrel.cluster.processes import ProcessRegistry
+from kestrel.cluster.seats import Seating
 from kestrel.core.system import Process, pausing
 from kestrel.runtime.failure_detector import LiveNode
 
@@ -38,7 +39,14 @@ def frozen(pids: list[int]):
 
 
 def coordinator(cluster) -> str:
-    return cluster.wait_for(lambda _: connect(cluster.config).get(records.COORDINATOR)).value["node"]
+    """Waits until the seat is on a host with neither a member of etcd nor Ray's head, where it stays."""
+
+    def on_a_free_host(status: dict) -> str | None:
+        burdened = {status["ray"]["head"], *(member["host"] for member in status["etcd"])}
+        seat = connect(cluster.config).get(records.COORDINATOR)
+        return seat and cluster.config.node(seat.value["node"]).host not in burdened and seat.value["node"]
+
+    return cluster.wait_for(on_a_free_host)
 
 
 def test_leases_are_long_unless_a_successor_waits_for_them(cluster):
@@ -100,6 +108,39 @@ def test_the_nodes_beside_etcd_the_head_and_the_coordinator_get_no_tasks(cluster
     report = kestrel.connect(cluster.file).run("cards", "spared", k=3, regions=12).report
     assert {span["node"] for span in report["timeline"]}.isdisjoint(spared)
     assert "every neighbour exists" in cluster.kestrel("verify", "spared").stdout
+
+
+def test_the_seats_go_to_hosts_without_a_member_and_nobody_waits_for_the_host_that_lost_one(cluster):
+    def handicaps(config, head: str | None, former: str | None = None) -> list[float]:
+        seating = Seating(config, connect(cluster.config), head)
+        return [seating.handicap(host.name, former) for host in config.control_hosts]
+
+    config = cluster.config
+    assert handicaps(config, None) == handicaps(config, None, former="host4") == [3, 3, 3, 0, 0]
+    assert handicaps(config, "host4") == [6, 6, 6, 0, 3]
+    assert handicaps(config, "host4", former="host3") == [3, 3, 3, 0, 0]
+    assert handicaps(config, "host0") == [6, 3, 3, 0, 0]
+    two, three, five = (
+        replace(config, hosts=dict(itertools.islice(config.hosts.items(), n))) for n in (2, 3, 5)
+    )
+    assert handicaps(two, "host1") == [0, 0]
+    assert handicaps(three, "host2", former="host0") == [0, 0, 3]
+    assert handicaps(five, "host4") == [0, 0, 0, 0, 3]
+
+
+def test_an_idle_coordinator_makes_way_for_a_host_with_less_other_work(cluster):
+    etcd, first = connect(cluster.config), coordinator(cluster)
+
+    def holder() -> str | None:
+        return (seat := etcd.get(records.COORDINATOR)) and seat.value["node"]
+
+    host = cluster.config.node(first).host
+    with frozen(
+        [ProcessRegistry(cluster.config, host).find("raylet").pid]
+    ):  # So that no other worker starts.
+        os.kill(membership.members(etcd)[first].worker_pid, signal.SIGKILL)
+        Rig.until(lambda: holder() not in (None, first))
+    assert coordinator(cluster) == first
 
 
 def test_a_host_with_spare_cores_spares_no_node_for_etcd_or_the_head(cluster):

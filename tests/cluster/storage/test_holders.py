@@ -3,17 +3,22 @@
 import contextlib
 import os
 import threading
+import time
 from concurrent.futures import ThreadPoolExecutor
+from dataclasses import replace
 from types import SimpleNamespace
 
+import kestrel
 import pytest
 from kestrel import _native
 from kestrel.cluster import membership
 from kestrel.cluster.catalog import catalog, keys
 from kestrel.cluster.catalog.manifest import Manifest
 from kestrel.cluster.etcd import Session
-from kestrel.cluster.storage import ingest, upload
+from kestrel.cluster.restore import labels
+from kestrel.cluster.storage import ingest, rejoining, upload
 from kestrel.core.system import allow_many_connections
+from kestrel.errors import UnavailableError
 from kestrel.io.sharding import SHARD_ROWS_MIN
 
 from tests.files import find_files
@@ -68,7 +73,7 @@ def test_repair_does_not_list_a_copy_whose_disk_was_replaced_meanwhile(start_rig
 
 @contextlib.contextmanager
 def more_stores(rig, count: int):
-    """Yields a function that has one of `count` real stores, in this process, join the members anew."""
+    """Yields `count` real stores in this process, and a function that has one of them join the members anew."""
     allow_many_connections()
     secrets, servers = rig.config.secrets, {}
     certificate, key = secrets.identity()
@@ -98,12 +103,12 @@ def more_stores(rig, count: int):
             running.callback(servers[name].stop)
             servers[name].set_serving(True)
             join(name)
-        yield join
+        yield servers, join
 
 
 def test_an_ingest_onto_a_thousand_nodes_notices_that_the_last_one_lost_its_disk(start_rig, monkeypatch):
     rig, victims = start_rig(2, maintenance_seconds=1000), []
-    with more_stores(rig, 1000) as join:
+    with more_stores(rig, 1000) as (_, join):
 
         def replace_a_disk(failpoint: str) -> None:
             if failpoint == "ingest.before_record" and not victims:
@@ -152,3 +157,104 @@ def test_an_ingest_waits_for_a_second_host_to_return(start_rig, monkeypatch):
         rig.until(lambda: has_looked.is_set() or added.done())
         rig.cluster.up()
         assert all(len(nodes) == 2 for nodes in rig.listed(added.result().folder).values())
+
+
+@pytest.fixture(scope="module")
+def rig_without_nodes(start_module_rig):
+    rig = start_module_rig(2)
+    for node in rig.config.nodes:
+        rig.kill(node)
+    return rig
+
+
+@pytest.fixture
+def forty(rig_without_nodes, tmp_path, monkeypatch):
+    """A rig whose only members are forty stores in this process, and a client whose cluster file names those."""
+    rig = rig_without_nodes
+    monkeypatch.setattr(rig, "folder", tmp_path)
+    monkeypatch.setattr(upload, "_RETURN_SECONDS", 1)
+    monkeypatch.setattr(rejoining, "_ANSWER_SECONDS", 120)
+    with more_stores(rig, 40) as (servers, join):
+        host, node = rig.config.host("host0"), rig.config.node("node0")
+        client = kestrel.connect(rig.cluster.file)
+        client._config = replace(
+            rig.config,
+            settings=replace(rig.config.settings, stall_seconds=3600),
+            hosts={name: replace(host, name=name) for name in servers},
+            nodes={name: replace(node, name=name, host=name, port=s.port) for name, s in servers.items()},
+        )
+        yield SimpleNamespace(rig=rig, client=client, servers=servers, join=join)
+
+
+def before_the_first_call(monkeypatch, owner, name: str, event, when=lambda *_: True) -> None:
+    original, lock, events = getattr(owner, name), threading.Lock(), [event]
+
+    def call(*arguments):
+        with lock:
+            if events and when(*arguments):
+                events.pop()()
+        return original(*arguments)
+
+    monkeypatch.setattr(owner, name, call)
+
+
+@pytest.mark.parametrize(
+    ("step", "staying"), [("takers", 0), ("takers", 3), ("_store", 0), ("store_label", 1), ("store_marks", 0)]
+)
+def test_an_ingest_outlasts_a_spell_in_which_the_nodes_have_lost_their_leases(
+    forty, monkeypatch, step, staying
+):
+    rig, away, looks = forty.rig, list(forty.servers)[staying:], []
+    is_on = rejoining.Rejoining._is_on
+
+    def lose_the_leases() -> None:
+        for name in away:
+            forty.servers[name].set_serving(False)
+            rig.etcd.delete(membership.NODES + name)
+
+    def end_the_spell_once_it_is_seen(self) -> bool:
+        looks.append(is_on(self))
+        for name in away if looks[-1] else ():
+            forty.servers[name].set_serving(True)
+            forty.join(name)
+        return looks[-1]
+
+    owner = {"takers": upload, "_store": upload.Upload}.get(step, labels)
+    # Some shards are stored by then, and others are not begun.
+    is_due = (lambda _, index, __: index == 15) if step == "_store" else lambda *_: True
+    before_the_first_call(monkeypatch, owner, step, lose_the_leases, is_due)
+    monkeypatch.setattr(rejoining.Rejoining, "_is_on", end_the_spell_once_it_is_seen)
+    monkeypatch.setattr(upload, "_JOINING_SECONDS", 120)
+    monkeypatch.setattr(ingest, "_LEASE_SECONDS", 600)
+    batch = forty.client.ingest(f"cards{step}{staying}", rig.points(40 * SHARD_ROWS_MIN, dim=1))
+
+    files = Manifest.decode(rig.etcd.get(keys.manifest(batch.folder)).value).files
+    assert looks.count(True) == 1
+    assert [file.name for file in files] == [f"shard-{index:05}.parquet" for index in range(len(files))]
+    assert sum(file.rows for file in files) == batch.points == 40 * SHARD_ROWS_MIN
+    for file in files:
+        assert (
+            sum((rig.folder / node / "files" / file.path(batch.folder)).exists() for node in file.nodes) == 2
+        )
+    assert len({node for file in files for node in file.nodes}) > 20
+
+
+def test_an_ingest_does_not_wait_for_stores_that_are_gone(forty, monkeypatch):
+    def stop_all() -> None:
+        for server in forty.servers.values():
+            server.stop()
+
+    before_the_first_call(monkeypatch, labels, "store_label", stop_all)
+    monkeypatch.setattr(rejoining, "time", SimpleNamespace(monotonic=time.monotonic, sleep=pytest.fail))
+    monkeypatch.setattr(ingest, "_LEASE_SECONDS", 600)
+    with pytest.raises(UnavailableError, match="no second host took the label"):
+        forty.client.ingest("cards", forty.rig.points(10))
+
+
+def test_an_ingest_gives_up_on_a_spell_that_does_not_end(forty):
+    config = forty.client._config
+    forty.client._config = replace(config, settings=replace(config.settings, stall_seconds=1))
+    for server in forty.servers.values():
+        server.set_serving(False)
+    with pytest.raises(UnavailableError, match="nothing was added"):
+        forty.client.ingest("cards", forty.rig.points(10))

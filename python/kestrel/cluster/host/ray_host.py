@@ -15,6 +15,7 @@ from kestrel.cluster.etcd import Entry, Etcd, Leadership, Mirror, Put, Session, 
 from kestrel.cluster.host import pulse, ray_launch
 from kestrel.cluster.membership import HEAD_KEY, Membership
 from kestrel.cluster.processes import ProcessRegistry
+from kestrel.cluster.seats import Seating
 from kestrel.core.system import wait_for_any
 from kestrel.errors import UnavailableError
 
@@ -69,16 +70,23 @@ class RayHost:
 
     def lead(self) -> None:
         """Waits to be elected, and is the head for as long as that works."""
-        host = self._registry.host
+        host, config = self._registry.host, self._registry.config
+        seating = Seating(config, self._etcd)
         if (former := self._etcd.get(HEAD_KEY, fast=True)) and former.value["host"] == host.name:
             self._etcd.revoke(former.lease)
+            self._stop.wait(seating.handicap(host.name))
         elif not former:
-            # The last candidates go first: they hold no etcd member, so losing one costs less.
-            self._stop.wait(0.1 * self._registry.config.control_hosts[::-1].index(host))
+            # Of equals the last go first, since they usually hold no etcd member. A large cluster's hosts start far apart.
+            turn = config.control_hosts[::-1].index(host)
+            self._stop.wait(seating.handicap(host.name) * config.period_scale + 0.1 * turn)
+
+        def hold_back(holder: dict) -> float:
+            return seating.handicap(host.name, holder["host"])
+
         head = {"host": host.name, "address": self._settings.ray_address or f"{host.ip}:{host.head_port}"}
         head["has_pulse"] = True  # That of an earlier release has none, and a short lease.
         with Session(self._etcd, max(self._settings.lease_seconds, pulse.HEAD_LEASE_SECONDS)) as session:
-            if not (leadership := campaign(session, HEAD_KEY, head, self._stop)):
+            if not (leadership := campaign(session, HEAD_KEY, head, self._stop, hold_back)):
                 return
             log.info("this host is Ray's head, epoch %d", leadership.revision)
             membership = Membership(self._etcd)

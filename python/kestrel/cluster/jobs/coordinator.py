@@ -11,6 +11,7 @@ import contextlib
 import logging
 import os
 import threading
+import time
 from functools import partial
 
 from kestrel import _native
@@ -25,6 +26,7 @@ from kestrel.cluster.jobs.reach import Missing, Reach
 from kestrel.cluster.jobs.roster import Roster
 from kestrel.cluster.jobs.standby import stand_by
 from kestrel.cluster.membership import HEAD_KEY
+from kestrel.cluster.seats import Seating
 from kestrel.errors import DataLostError, KestrelError, UnavailableError
 from kestrel.runtime.failure_detector import FailureDetector
 
@@ -34,9 +36,9 @@ log = logging.getLogger(__name__)
 _CUT_OFF_SECONDS = 8.0
 #: The nodes of a coordinator's host share its faults, so other hosts get this long to succeed it.
 _HOLD_BACK_SECONDS = 1.0
-#: One host's loss should not take both Ray's head and the coordinator, so other hosts get this long to take the seat.
-_BESIDE_THE_HEAD_SECONDS = 3.0
-#: A node that misses some of the others gives a start even to that one.
+#: In a large cluster, one that has had no job for this long makes way for a host with less other work.
+_IDLE_SECONDS = 10.0
+#: A node that misses some of the others gives a start even to the host of Ray's head.
 _HALF_CONNECTED_SECONDS = 5.0
 
 
@@ -49,28 +51,28 @@ def serve(context: Context) -> None:
     elected = threading.Event()
     mates = {node.name for node in context.config.nodes_on(context.node.host)}
 
-    # A worker ends with its head, so this cannot change under it. Of two hosts, each must be able to succeed the other.
+    # A worker ends with its head, so this cannot change under it.
     head = context.etcd.get(HEAD_KEY, fast=True)
-    is_beside_the_head = head and head.value["host"] == context.node.host and len(context.config.hosts) > 2
-    handicap = _BESIDE_THE_HEAD_SECONDS if is_beside_the_head else 0.0
-
+    seating = Seating(context.config, context.etcd, head.value["host"] if head else None)
     reach = Reach(context)
 
     def hold_back(former: dict) -> float:
+        holder = context.config.nodes.get(former["node"])
+        handicap = seating.handicap(context.node.host, holder.host if holder else None)
         if reach.is_cut_off_too:
             return handicap + _HALF_CONNECTED_SECONDS
         return handicap + (_HOLD_BACK_SECONDS if former["node"] in mates else 0.0)
 
     threading.Thread(target=stand_by, args=(context, reach, elected), name="standby", daemon=True).start()
     try:
-        context.stop.wait(handicap)
+        context.stop.wait(seating.handicap(context.node.host))
         leadership = campaign(context.session, COORDINATOR, candidate, context.stop, hold_back)
     finally:
         elected.set()
     if leadership:
         log.info("%s is the coordinator", context.node.name)
         try:
-            is_half_connected = _Coordinator(context, leadership).serve()
+            is_half_connected = _Coordinator(context, leadership, seating).serve()
         finally:
             with contextlib.suppress(UnavailableError):  # Then its next campaign finds the key its own.
                 leadership.resign()
@@ -78,8 +80,8 @@ def serve(context: Context) -> None:
 
 
 class _Coordinator:
-    def __init__(self, context: Context, leadership: Leadership) -> None:
-        self._context, self._leadership = context, leadership
+    def __init__(self, context: Context, leadership: Leadership, seating: Seating) -> None:
+        self._context, self._leadership, self._seating = context, leadership, seating
         self._detector = FailureDetector(
             context.config.store_client(), partial(Roster, context.etcd), Workers
         )
@@ -97,6 +99,7 @@ class _Coordinator:
         """Returns whether it missed some nodes as it left."""
         threading.Thread(target=self._serve_forecasts, name="forecasts", daemon=True).start()
         threading.Thread(target=self._tell_of_missed_nodes, name="missed", daemon=True).start()
+        busy_at = time.monotonic()
         try:
             while not self._must_leave():
                 if job := self._jobs.wait(records.next_job, timeout=0.5):
@@ -104,12 +107,23 @@ class _Coordinator:
                         self._run(job)
                     # Until the mirror shows what became of it, it would seem to need running again.
                     self._jobs.wait(lambda entries, job=job: records.next_job(entries) != job, timeout=0.5)
+                    busy_at = time.monotonic()
+                elif time.monotonic() - busy_at > _IDLE_SECONDS and self._has_better_successor():
+                    log.info("making way for a control host with less other work")
+                    break
             return self._missing.misses_some
         finally:
             log.info("no longer coordinating; cut off for %.0f s", self._detector.seconds_cut_off())
             self._has_left = True
             for resource in (self._detector, self._seat, self._jobs, self._forecasts):
                 resource.close()
+
+    def _has_better_successor(self) -> bool:
+        """A handicap is not enough in a large cluster, whose workers may join minutes apart."""
+        if self._context.config.period_scale == 1 or self._answering:
+            return False
+        hosts = self._seating.better_than(self._context.node.host)
+        return any(actor and member.host in hosts for member, actor in self._detector.live_nodes().values())
 
     def _must_leave(self) -> bool:
         seat = self._seat.entries().get(COORDINATOR)

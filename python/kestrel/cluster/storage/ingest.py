@@ -272,11 +272,11 @@ def _add(
             )
             manifest = Manifest(f"batch {batch.name} of dataset {offer.dataset}", files)
             sealing = room.filling(batch, manifest)
-            labels.store_label(config.store_client(), etcd, upload.folder, sealing, upload.redundancy)
+            upload.store_label(sealing)
             _native.failpoint("ingest.before_record")
             try:
                 if upload.is_still_stored() and room.record(etcd, batch, manifest, upload.holders_stay()):
-                    labels.store_marks(config.store_client(), etcd, upload.folder, manifest)
+                    upload.store_marks(manifest)
                     _native.failpoint("ingest.after_record")
                     return Acknowledgement(batch, is_new=True)
             except Unknown as error:
@@ -288,7 +288,7 @@ def _add(
             # A refusal says that nothing was added, but an unanswered record may yet land.
             raise unanswered or error from None
     if room.folder == upload.folder:  # Its record went unanswered, and has landed.
-        labels.store_marks(config.store_client(), etcd, upload.folder, manifest)
+        upload.store_marks(manifest)
     else:
         _native.failpoint("ingest.before_confirm")
         try:

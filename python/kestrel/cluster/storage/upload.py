@@ -6,20 +6,23 @@ import random
 import time
 from collections import Counter
 from collections.abc import Callable, Iterable, Sequence
+from functools import partial
 from pathlib import Path
 from typing import NamedTuple
 
 from kestrel import _native
 from kestrel.cluster import membership
 from kestrel.cluster.catalog import catalog, keys, summary
-from kestrel.cluster.catalog.manifest import DurableFile
+from kestrel.cluster.catalog.manifest import DurableFile, Manifest
 from kestrel.cluster.config import Config
 from kestrel.cluster.errors import Rejected
 from kestrel.cluster.etcd import Absent, Clause, Entry, Etcd, Get, Session
 from kestrel.cluster.failures import explain
 from kestrel.cluster.membership import NODES_ASKED_AT_ONCE
 from kestrel.cluster.redundancy import Redundancy
+from kestrel.cluster.restore import labels
 from kestrel.cluster.storage.placement import Ring
+from kestrel.cluster.storage.rejoining import Rejoining
 from kestrel.core.parallel import in_parallel
 from kestrel.errors import UnavailableError
 from kestrel.io.sharding import shard_bounds
@@ -66,15 +69,17 @@ class Upload:
         self.folder = catalog.new_folder(catalog.batch_purpose(dataset))
         self._client, self._session, self._etcd = config.store_client(), session, session.etcd
         self._dataset, self._points, self._node_count = dataset, points, len(config.nodes)
+        self._rejoining = Rejoining(config, self._client, self.folder)
         self._takers: dict[str, Member] = {}
         #: What all the members asked for when the files were last stored.
-        self.redundancy = Redundancy.of(())
+        self._redundancy = Redundancy.of(())
         #: The last error of each node that gave one. Such nodes are tried last.
         self._failures: dict[str, _native.StoreError] = {}
         self._bounds: list[int] = []
         #: Files of kept columns, with their rows. They are numbered after the shards.
         self._kept: Sequence[tuple[Path, int]] = ()
         self._id_offset = 0
+        self._planned: dict[int, Iterable[str]] = {}
         self._stored: dict[int, _Stored] = {}
         #: What each shard adds to the digest of the points, as it was last sent.
         self._digests: dict[int, int] = {}
@@ -90,15 +95,34 @@ class Upload:
         """Sends every shard, and every file of kept columns. Called again, it resends those with a holder that has
         died or restarted since, and so may have lost its disk, or that no longer shows them."""
         self._kept, self._id_offset = kept, id_offset
-        self._takers, self.redundancy = self._settled_takers()
-        pending = self._in_doubt() if self._stored else self._plan()
+        self._rejoining.outlast(partial(self._store_all, progress))
+        return [shard.file for shard in self._stored.values()]
+
+    def _store_all(self, progress: Callable[[int], None]) -> None:
+        self._takers, self._redundancy = self._settled_takers()
+        # Nodes that were only joining again would otherwise be tried last.
+        self._failures = {
+            node: error for node, error in self._failures.items() if error.kind != "not-serving"
+        }
+        self._planned = self._planned or self._plan()
+        pending = self._in_doubt() if self._stored else {}
+        pending |= {index: nodes for index, nodes in self._planned.items() if index not in self._stored}
         while pending:
             for index, shard in in_parallel(lambda item: (item[0], self._store(*item)), pending.items()):
                 self._stored[index] = shard
                 progress(self._bounds[min(len(self._stored), len(self._bounds) - 1)])
             if pending := self._in_doubt():
-                self._takers, self.redundancy = self._settled_takers()
-        return [shard.file for shard in self._stored.values()]
+                self._takers, self._redundancy = self._settled_takers()
+
+    def store_label(self, sealing: Sequence[Clause]) -> None:
+        """See `labels.store_label`."""
+        self._rejoining.outlast(
+            partial(labels.store_label, self._client, self._etcd, self.folder, sealing, self._redundancy)
+        )
+
+    def store_marks(self, manifest: Manifest) -> None:
+        """See `labels.store_marks`."""
+        self._rejoining.outlast(partial(labels.store_marks, self._client, self._etcd, self.folder, manifest))
 
     def digest(self) -> str:
         """That of the rows that were stored, which `Input.validate` gave too unless they have changed since."""
@@ -128,7 +152,8 @@ class Upload:
                 most, deadline = len(found), time.monotonic() + _JOINING_SECONDS
             if self._node_count <= _OVERLOAD_MAX * len(found) or time.monotonic() > deadline:
                 return found, redundancy
-            time.sleep(1)
+            if not self._rejoining.wait():
+                time.sleep(1)
 
     def _plan(self) -> dict[int, Iterable[str]]:
         points, uploads = self._points, keys.writing(catalog.batch_purpose(self._dataset) + "-")
@@ -211,11 +236,11 @@ class Upload:
         checksum = ""
         order = [*planned, *random.sample(list(nodes), len(nodes))]
         untried = [nodes[node] for node in dict.fromkeys(order) if node in nodes]
-        while not self.redundancy.is_met(holders):
+        while not self._redundancy.is_met(holders):
             if self._session.lost:
                 raise FolderLost
-            if not (targets := self.redundancy.targets(holders, untried)):
-                what = f"no {self.redundancy.next_holder(holders)} took {name}, so nothing was added"
+            if not (targets := self._redundancy.targets(holders, untried)):
+                what = f"no {self._redundancy.next_holder(holders)} took {name}, so nothing was added"
                 raise explain(what, self._failures.values())
             member = min(targets, key=lambda member: member.name in self._failures)
             untried.remove(member)
