@@ -34,6 +34,9 @@ JOIN_PATIENCE_SECONDS = 60
 LEADERS_LEASE_SECONDS_MAX = 30
 #: The tasks of a job that has ended get `stall_seconds` to stop, or this long if that is more.
 _WIND_DOWN_SECONDS_MIN = 30
+#: A task gives up on a store that is silent for the first of these, which a large cluster stretches towards the second.
+#: In a shuffle hundreds call each store at once. The coordinator frees the tasks that already wait for a lost one.
+_SILENCE_SECONDS, _SILENCE_SECONDS_MAX = 4.0, 8.0
 
 
 @ray.remote(
@@ -83,8 +86,11 @@ class NodeWorker(TaskRunner):
         self._config, self._node, self._client = config, node.name, config.store_client()
         #: Those of the calls to `run` that have not returned.
         self._assignments: list[str] = []
+        reader = self._client.impatient(
+            silence=min(_SILENCE_SECONDS * config.period_scale, _SILENCE_SECONDS_MAX)
+        )
         self._worker = _native.Worker(
-            str(node.dir), node=node.name, client=self._client, threads=node.cores, host_cores=host_cores
+            str(node.dir), node=node.name, client=reader, threads=node.cores, host_cores=host_cores
         )
 
         stretch_max = LEADERS_LEASE_SECONDS_MAX if config.hosts[node.host] in config.control_hosts else None

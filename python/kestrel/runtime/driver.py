@@ -23,6 +23,7 @@ from kestrel.errors import JobFailedError
 from kestrel.runtime import introductions
 from kestrel.runtime.failure_detector import FailureDetector, LiveNode
 from kestrel.runtime.member import RECEIPT_PREFIX, Member
+from kestrel.runtime.poll_turns import PollTurns
 
 log = logging.getLogger(__name__)
 
@@ -104,15 +105,13 @@ class Driver:
         self._detector, self._folder, self.excluded = detector, setup["folder"], excluded
         self._store = detector.store.impatient(timeout=_OPERATION_SECONDS)
         self._zero = time.monotonic() - seconds_before
-        self._poll_seconds = max(_POLL_SECONDS, setup["spec"]["workers"] / _POLLS_PER_SECOND_MAX)
+        poll_seconds = max(_POLL_SECONDS, setup["spec"]["workers"] / _POLLS_PER_SECOND_MAX)
         try:
             _native.failpoint("job.judge_speed")
         except OSError:
             setup = setup | {"ignores_speed": True}
         detector.crowding.is_everywhere = setup.get("ignores_speed", False)
-        self.schedule = _native.Schedule(
-            json.dumps(setup | {"poll_seconds": self._poll_seconds}), seconds_before
-        )
+        self.schedule = _native.Schedule(json.dumps(setup | {"poll_seconds": poll_seconds}), seconds_before)
         #: Events as JSON. None only wakes the loop.
         self._events: queue.SimpleQueue[str | None] = queue.SimpleQueue()
         self._pool = ThreadPoolExecutor(_STORE_CALLS_MAX, "store call")
@@ -129,7 +128,7 @@ class Driver:
             self._spec["workers"], self._spec["points"]
         )
         self._verdicts: list[tuple[str, str, bool]] = []
-        self._poll_at = self.now() + _POLL_SECONDS
+        self._polls = PollTurns(self._spec["workers"], poll_seconds, self.now() + _POLL_SECONDS)
         #: The schedule's last action, if that was to commit or to fail.
         self.ending: dict | None = None
         #: How many attempts have been lost with their workers.
@@ -355,12 +354,14 @@ class Driver:
             self._verdicts = []
 
     def _poll_workers(self) -> None:
-        if self.now() >= self._poll_at:
-            self._poll_at = self.now() + self._poll_seconds
-            for node, actor in self._busy_actors().items():
+        if not (turns := self._polls.take_due(self.now())):
+            return
+        for node, actor in self._busy_actors().items():
+            if self._polls.turn_of(node) in turns:
                 poll = actor.meters.remote().future()
                 poll.add_done_callback(partial(self._on_cpu, node))
                 self._detector.calls.note(self.member(node).worker, poll)
+        if 0 in turns:
             for attempt in self._adopted.copy():
                 actor = self._adopted.pop(attempt)
                 reply = actor.collect.remote(self._folder, attempt).future()

@@ -30,6 +30,8 @@ _SILENCE_SECONDS_MAX = 16.0
 _SILENCE_HALF_LIFE_SECONDS = 60.0
 #: More whole hosts than this falling silent together is likelier to be load than failure.
 _HOSTS_LOST_AT_ONCE = 2
+#: Unless they are all of one rack, among at least so many. Load would seldom pick them so.
+_RACKS_MIN = 10
 #: Nodes whose silence does not look like a failure are asked again, and given this much longer.
 #: Syncing results can stall a dozen hosts at once, and redoing their work costs more than waiting.
 _DOUBT_SECONDS = 4.0
@@ -38,6 +40,9 @@ _PINGS_PER_SECOND_MAX = 1500
 #: Where the limit on silence is long, pings are this share of it apart. Each costs both ends a few packets, and a
 #: coordinator of one core would otherwise spend much of it on them.
 _PING_INTERVAL_SHARE = 0.25
+#: A ping is six packets, and pings were two thirds of all the coordinator's. So from this many nodes, it keeps to this
+#: rate, as long as that leaves no more than these seconds between two. See journal/designs/coordinator-packets.md.
+_MANY_NODES, _PINGS_PER_SECOND_AMONG_MANY, _PING_INTERVAL_SECONDS_MAX = 64, 150, 3.0
 #: Late in a job every task soon waits for a lost node, so a mistake costs less than a delay.
 _SILENCE_SECONDS_LATE = 0.4
 #: But the longer a job has run, the more a mistake throws away, and the less a second matters.
@@ -76,12 +81,14 @@ class LiveNode(NamedTuple):
 
 
 def _in_doubt(silent: list[Member], members: list[Member]) -> list[Member]:
-    """What fails is a node, or a whole host or two. A burst of work makes nodes late here and there."""
+    """What fails is a node, a whole host or two, or a rack. A burst of work makes nodes late here and there."""
     names = {member.name for member in silent}
     heard_hosts = {member.host for member in members if member.name not in names}
     scattered = [member for member in silent if member.host in heard_hosts]
     if len({member.host for member in silent} - heard_hosts) > _HOSTS_LOST_AT_ONCE:
-        return silent
+        racks = {member.rack for member in members}
+        is_one_rack = len(racks) >= _RACKS_MIN and len({member.rack for member in silent}) == 1
+        return scattered if is_one_rack else silent
     return scattered if len(silent) > 1 else []
 
 
@@ -94,6 +101,14 @@ def _usual_silence(job_round: int, job_seconds: float, nodes: int) -> float:
 def _earned_silence(job_seconds: float, nodes: int) -> float:
     earned = max(_SILENCE_SHARE_OF_JOB * job_seconds, _SILENCE_SECONDS_PER_NODE * nodes)
     return min(earned, _SILENCE_SECONDS_LONG_JOB)
+
+
+def _ping_interval(job_seconds: float | None, nodes: int) -> float:
+    """The pause after a round of pings. `job_seconds` is None between jobs."""
+    by_rate = min(nodes / _PINGS_PER_SECOND_AMONG_MANY, _PING_INTERVAL_SECONDS_MAX) * (nodes >= _MANY_NODES)
+    if job_seconds is None:
+        return max(_IDLE_INTERVAL_SECONDS, by_rate)
+    return max(_PING_INTERVAL_SECONDS, _PING_INTERVAL_SHARE * _earned_silence(job_seconds, nodes), by_rate)
 
 
 class FailureDetector:
@@ -248,9 +263,7 @@ class FailureDetector:
             elif self._cut_off_at is None:
                 self._cut_off_at = started
             time.sleep(len(members) / _PINGS_PER_SECOND_MAX)
-            share = _PING_INTERVAL_SHARE * _earned_silence(self._job[1], len(members))
-            interval = max(_PING_INTERVAL_SECONDS, share)
-            self._ping_now.wait(interval if self._listeners else _IDLE_INTERVAL_SECONDS)
+            self._ping_now.wait(_ping_interval(self._job[1] if self._listeners else None, len(members)))
             self._ping_now.clear()
 
     def _ping_the_silent(self) -> None:

@@ -3,13 +3,15 @@
 import signal
 import socket
 import subprocess
+from collections import Counter
 
 import pytest
 from kestrel import _native
 from kestrel.core.system import Process
 from kestrel.runtime import crowding
-from kestrel.runtime.failure_detector import _in_doubt, _usual_silence
+from kestrel.runtime.failure_detector import _in_doubt, _ping_interval, _usual_silence
 from kestrel.runtime.member import Member
+from kestrel.runtime.poll_turns import PollTurns
 
 from tests.cluster.conftest import Rig
 
@@ -29,6 +31,31 @@ MEMBERS = [Member(f"{host}{n}", host, "", 0, "", 1, 0, "", 1, "", 0) for host in
 def test_only_a_node_or_a_whole_host_or_two_is_written_off_at_once(silent, doubted):
     suspects = [member for member in MEMBERS if member.name in silent.split()]
     assert [member.name for member in _in_doubt(suspects, MEMBERS)] == doubted.split()
+
+
+@pytest.mark.parametrize(
+    ("racks", "silent", "is_doubted"),
+    [(20, range(0, 400, 20), False), (20, (0, 20, 40), False), (20, (0, 20, 41), True), (4, (0, 4, 8), True)],
+)
+def test_silent_hosts_that_all_share_one_of_many_racks_are_written_off_at_once(racks, silent, is_doubted):
+    members = [MEMBERS[0]._replace(name=f"n{n}", host=f"h{n}", rack=f"r{n % racks}") for n in range(400)]
+    suspects = [members[n] for n in silent]
+    assert _in_doubt(suspects, members) == (suspects if is_doubted else [])
+
+
+def test_many_nodes_are_pinged_at_a_bounded_rate_and_few_as_often_as_can_help():
+    assert _ping_interval(1, nodes=32) == _ping_interval(1, nodes=3) == 0.1
+    assert all(400 / _ping_interval(job_seconds, nodes=400) <= 150 for job_seconds in (None, 1, 600))
+    assert _ping_interval(600, nodes=1000) == 3
+
+
+@pytest.mark.parametrize("step_seconds", [1 / 16, 1 / 2, 2])
+def test_each_worker_is_polled_once_in_a_period_however_slow_the_steps_and_not_all_at_once(step_seconds):
+    turns, names = PollTurns(400, 4.0, first_at=0.01), [f"node{number}-0" for number in range(400)]
+    due = [turns.take_due(step * step_seconds) for step in range(1 + int(40 / step_seconds))]
+    polled = [[name for name in names if turns.turn_of(name) in each] for each in due]
+    assert Counter(name for each in polled for name in each) == dict.fromkeys(names, 10)
+    assert max(map(len, polled)) <= 64 + 100 * step_seconds
 
 
 def test_a_large_cluster_is_as_patient_in_its_first_shuffle_as_later_and_a_small_one_is_not():

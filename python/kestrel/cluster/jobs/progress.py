@@ -15,7 +15,8 @@ from kestrel.cluster.jobs import lost_input
 from kestrel.errors import KestrelError
 from kestrel.runtime.driver import Driver
 
-_INTERVAL_SECONDS = 0.5
+#: A large cluster stretches the first towards the second, since each record costs a forecast and a write to etcd.
+_INTERVAL_SECONDS, _INTERVAL_SECONDS_MAX = 0.5, 2.0
 
 
 def outline(plan: dict) -> dict:
@@ -46,6 +47,7 @@ class Publisher:
             **earlier,
             "coordinator": context.node.name,
         }
+        self._interval = min(_INTERVAL_SECONDS * context.config.period_scale, _INTERVAL_SECONDS_MAX)
         self._next_at, self._crashes = 0.0, 0
         self._changed = threading.Event()
         self._closed = False
@@ -75,7 +77,7 @@ class Publisher:
             and len(driver.live_nodes) == self._live_count
         ):
             return
-        self._next_at, self._crashes = now + _INTERVAL_SECONDS, driver.crashes
+        self._next_at, self._crashes = now + self._interval, driver.crashes
         new = json.loads(driver.schedule.progress())
         if (index := new.get("lost_shard")) is not None:
             new |= {"stalled": lost_input.describe(self._snapshot, index), "seconds_left": None}
