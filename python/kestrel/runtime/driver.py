@@ -36,6 +36,8 @@ _TASK_BYTES_MIN = 16 << 20
 #: A turn numbers its attempts from its etcd revision times this, so no two turns share a number.
 ATTEMPTS_PER_TURN = 10**7
 _TICK_SECONDS = 0.05
+#: From this many workers, events wait for the next tick. A step takes milliseconds however few they are.
+_WORKERS_FOR_TICKS_ONLY = 64
 _POLL_SECONDS = 0.5
 #: A poll costs as much as sending a task. Among 400 machines, 200 a second took about half of the coordinator's one core.
 _POLLS_PER_SECOND_MAX = 100
@@ -127,6 +129,7 @@ class Driver:
         self._should_introduce = not setup["plan_only"] and introductions.is_worthwhile(
             self._spec["workers"], self._spec["points"]
         )
+        self._gathered_at = -math.inf
         self._verdicts: list[tuple[str, str, bool]] = []
         self._polls = PollTurns(self._spec["workers"], poll_seconds, self.now() + _POLL_SECONDS)
         #: The schedule's last action, if that was to commit or to fail.
@@ -212,9 +215,12 @@ class Driver:
                 live.actor.release.remote(self._folder)
 
     def _gather(self) -> list[str]:
-        events = []
+        events, timeout = [], _TICK_SECONDS
+        if self._spec["workers"] >= _WORKERS_FOR_TICKS_ONLY:
+            time.sleep(max(0.0, self._gathered_at + _TICK_SECONDS - self.now()))
+            self._gathered_at, timeout = self.now(), 0.0
         with contextlib.suppress(queue.Empty):
-            events.append(self._events.get(timeout=_TICK_SECONDS))
+            events.append(self._events.get(timeout=timeout))
             while True:
                 events.append(self._events.get_nowait())
         return [event for event in events if event]
