@@ -81,6 +81,8 @@ Each entry records one decision: the problem, the options with their numbers, th
 | [quiet-cores](quiet-cores.md) | What else runs on a worker's one core? | Pings that grow with the cluster, now rarer, and the machines' own network. A lost region's `sketch` is also redone in one piece. | Yes. |
 | [etcd-load](etcd-load.md) | On what did etcd's leader use 0.6 of a core? | Idle clients' checks, renewals and probes. They now take 0.24. | Yes. |
 | [ingests-at-once](ingests-at-once.md) | Why did 400 ingests at once fill etcd, and keep it full? | Slow answers bred checks, probes and moves, and every node heard of every batch. | Yes. |
+| [control-seats](control-seats.md) | Which control hosts get the coordinator and Ray's head? | In a large cluster, those without a member of etcd. An idle coordinator makes way. | Yes. |
+| [coordinator-packets](coordinator-packets.md) | What does a coordinator of one core spend it on? | Pings, and polls that stopped it for a second in every four. | Yes; not yet timed on a cluster. |
 | [idle-cost](idle-cost.md) | What does a cluster cost at rest, and did that slow CI? | Two thirds of a core for three hosts, now under half. An idle node asks nothing of etcd. | Yes. |
 | [verify-at-scale](verify-at-scale.md) | How can `verify` end in 200 s on 400 machines? | A sieve in float32, relays in its join, and small shares. | No: 217 s. |
 | [verify-side-by-side](verify-side-by-side.md) | Why did `verify` take 217 s on 400 machines? | Each pass waited for a few shares. Brute force now fills the join's waits, and the cluster's own hosts are spared. | Yes: 120 s. |

@@ -49,3 +49,19 @@ Two earlier runs collapsed in the closing vote, and lost hundreds of leases. The
 That was the benchmark's third fault, but it shows that thousands of handshakes at once can still bring etcd down. In the second of those runs each member had grown to 1.1 GB.
 
 **Next.** The closing vote asks three members where two would do. Each keeper of a label reads etcd twice. A node's eleven watches could share one stream.
+
+## When the nodes lose their leases all the same
+
+On 400 machines, [55 ingests still failed](../measurements/where-the-time-goes.md#etcd-no-longer-collapses-but-ingests-still-fail). A node without a lease stops serving until it has joined again. An ingest waited 10 s for that before its first shard, and not at all later.
+The change to `store_label` is not the cause: if the holders do not take the label, it asks all members as before.
+
+| Option | Verdict |
+|---|---|
+| Wait longer whenever too few are members | A cluster whose hosts are really gone is refused minutes later. And each look reads 400 records from the etcd that is the trouble. |
+| Start the ingest again | After a record that went unanswered, that could undo a drop. |
+| **Ask twelve stores, and wait while over a quarter of those that answer do not serve** | Chosen (`storage/rejoining.py`). A lost host does not answer, so it makes nobody wait. |
+
+The upload then sends what is missing, and the label and the marks are tried again likewise. It also waits so before it would heap its shards on the few members that are left.
+Each attempt waits for at most `stall_seconds` times one less than the cluster's scale: 300 s from 200 hosts, and nothing up to 33. A large cluster that is really lost costs one more try of the step that failed.
+
+`test_holders.py` takes the leases from forty real stores at each of those steps. We did not starve a real etcd again, so **that lost leases caused the 55 is still an inference.** The two ingests that timed out would still do so, and a repeat of a stored batch does not wait.
