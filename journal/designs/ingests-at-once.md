@@ -64,4 +64,4 @@ The change to `store_label` is not the cause: if the holders do not take the lab
 The upload then sends what is missing, and the label and the marks are tried again likewise. It also waits so before it would heap its shards on the few members that are left.
 Each attempt waits for at most `stall_seconds` times one less than the cluster's scale: 300 s from 200 hosts, and nothing up to 33. A large cluster that is really lost costs one more try of the step that failed.
 
-`test_holders.py` takes the leases from forty real stores at each of those steps. We did not starve a real etcd again, so **that lost leases caused the 55 is still an inference.** The two ingests that timed out would still do so, and a repeat of a stored batch does not wait.
+`test_holders.py` takes the leases from forty real stores at each of those steps. Without the wait all five cases fail, one with the real runs' words about the label. We did not starve a real etcd again, so **that lost leases caused the 55 is still an inference.** The two ingests that timed out would still do so, and a repeat of a stored batch does not wait.
