@@ -48,12 +48,21 @@ struct Options {
     /// make each loss take a rack of this many machines
     #[argh(option, default = "NonZero::<usize>::MIN")]
     rack: NonZero<usize>,
-    /// keep each shard's two copies in different racks, as a cluster does not yet
+    /// keep each shard's two copies in different racks, as a cluster that names its racks does
     #[argh(switch)]
     shards_across_racks: bool,
     /// scale the job to this many machines, each with as many points as a recorded one
     #[argh(option)]
     machines: Option<u32>,
+    /// give the job this many points in all, in place of those
+    #[argh(option, from_str_fn(parse_factor))]
+    points: Option<f64>,
+    /// give it this many regions, whose tasks and files grow with their points
+    #[argh(option)]
+    regions: Option<u32>,
+    /// a factor on the CPU time of all the regions' tasks
+    #[argh(option, default = "1.0", from_str_fn(parse_factor))]
+    region_time: f64,
     /// a factor on the CPU time of `match`
     #[argh(option, default = "1.0", from_str_fn(parse_factor))]
     match_time: f64,
@@ -118,9 +127,10 @@ fn main() -> ExitCode {
 fn replay(options: Options) -> Result<(), String> {
     let path = &options.report;
     let report = read_report(path).map_err(|error| format!("{}: {error}", path.display()))?;
-    let Options { machines, match_time, bytes, true_forecast: has_true_forecast, seed, .. } = options;
-    let model =
-        Model::recorded(Record::new(&report, Scaling { machines, match_time, bytes, has_true_forecast })?);
+    let Options { machines, points, regions, region_time, match_time, bytes, seed, .. } = options;
+    let has_true_forecast = options.true_forecast;
+    let scaling = Scaling { machines, points, regions, region_time, match_time, bytes, has_true_forecast };
+    let model = Model::recorded(Record::new(&report, scaling)?);
     if let Some(region) =
         options.lose.iter().filter_map(|loss| loss.region).find(|region| *region >= model.regions)
     {

@@ -47,8 +47,13 @@ pub fn first_successes(report: &Report) -> BTreeMap<TaskId, &Span> {
 /// How the simulated job differs from the recorded one.
 #[derive(Clone, Copy)]
 pub struct Scaling {
-    /// Each has as many points as a recorded machine had, so the regions and shards are repeated in turn.
+    /// The regions and shards are repeated in turn. Unless the next two are given, each machine has as many as a recorded one.
     pub machines: Option<u32>,
+    pub points: Option<f64>,
+    /// Their tasks' times and files grow with the points of each.
+    pub regions: Option<u32>,
+    /// A factor on the CPU time of all the regions' tasks.
+    pub region_time: f64,
     /// A factor on the CPU time of `match`.
     pub match_time: f64,
     /// A factor on the bytes of the exchange from its first pass on, and on their forecast.
@@ -58,8 +63,15 @@ pub struct Scaling {
 }
 
 impl Scaling {
-    pub const NONE: Scaling =
-        Scaling { machines: None, match_time: 1.0, bytes: 1.0, has_true_forecast: false };
+    pub const NONE: Scaling = Scaling {
+        machines: None,
+        points: None,
+        regions: None,
+        region_time: 1.0,
+        match_time: 1.0,
+        bytes: 1.0,
+        has_true_forecast: false,
+    };
 }
 
 /// What one recorded task took.
@@ -69,6 +81,16 @@ struct Cost {
     /// Those of a second run that read what the first had found, if it had one.
     shortened_seconds: Option<f64>,
     waits: Waits,
+}
+
+impl Cost {
+    /// Makes it that of so many times the points.
+    fn grow(&mut self, factor: f64) {
+        self.cpu_seconds *= factor;
+        self.shortened_seconds = self.shortened_seconds.map(|seconds| factor * seconds);
+        self.waits.inputs *= factor as f32;
+        self.waits.outputs *= factor as f32;
+    }
 }
 
 /// The workload of a recorded job, on machines of one node and one core.
@@ -86,6 +108,7 @@ pub struct Record {
     /// By kind, the bytes of a file for each CPU second of its task.
     byte_rates: BTreeMap<Kind, f64>,
     redo_share: f64,
+    region_time: f64,
     match_time: f64,
 }
 
@@ -93,8 +116,8 @@ impl Record {
     /// # Errors
     /// If the report is not that of a job with parts and the sketch exchange, or the machines are too few.
     pub fn new(report: &Report, scaling: Scaling) -> Result<Record, String> {
-        if scaling.machines.is_some_and(|machines| machines < 2) {
-            return Err("a job needs at least two machines".into());
+        if [scaling.machines, scaling.regions].into_iter().flatten().any(|count| count < 2) {
+            return Err("a job needs at least two machines and two regions".into());
         }
         let first = first_successes(report);
         let has = |stage| first.keys().any(|task| task.stage == stage);
@@ -111,33 +134,43 @@ impl Record {
         let shards = of_shards.map(|task| task.index + 1).max().ok_or("the report has no shard's task")?;
         let machines = machine_count(report);
         let recorded = Graph::new(&job_spec(report, report.points, shards, machines), Some(plan));
-        let costs = costs(report, &recorded, &first);
+        let mut costs = costs(report, &recorded, &first);
         let byte_rates = byte_rates(report, &recorded, &costs, scaling.bytes);
 
-        let growth = f64::from(scaling.machines.unwrap_or(machines)) / f64::from(machines);
+        let workers = scaling.machines.unwrap_or(machines);
+        let growth = scaling
+            .points
+            .map_or(f64::from(workers) / f64::from(machines), |points| points / report.points as f64);
         let grown = |count: u32| ((f64::from(count) * growth).round() as u32).max(2);
-        let spec = job_spec(report, (report.points as f64 * growth) as u64, grown(shards), grown(machines));
+        let spec = job_spec(report, (report.points as f64 * growth) as u64, grown(shards), workers);
+        let regions = scaling.regions.unwrap_or(grown(report.regions));
+        let region_size = f64::from(grown(report.regions)) / f64::from(regions);
         let corrected = scaling.has_true_forecast.then(|| true_plan(report, plan));
-        let plan =
-            scaled_plan(corrected.as_ref().unwrap_or(plan), grown(report.regions), growth, scaling.bytes);
+        let mut plan = scaled_plan(corrected.as_ref().unwrap_or(plan), regions, growth, scaling.bytes);
+        for seconds in plan.region_seconds.iter_mut().chain(&mut plan.region_later_seconds) {
+            *seconds *= (region_size * scaling.region_time) as f32;
+        }
         let revision = Revision {
             // All that travelled, but for each point's move to its home.
             sketches: (report.copies - 1.0) * spec.points as f64,
             // What `balance` expected of each region is not recorded, so the plan's forecast stands.
             region_seconds: plan.region_seconds.clone(),
             region_later_seconds: plan.region_later_seconds.clone(),
-            early_senders: repeated(&early_senders(report, &recorded, &first), grown(report.regions)),
+            early_senders: repeated(&early_senders(report, &recorded, &first), regions),
         };
+        let storing: f64 = costs[&Stage::Finish].iter().map(|cost| f64::from(cost.waits.outputs)).sum();
+        let regional = costs.iter_mut().filter(|(stage, _)| recorded.spec(**stage).is_regional());
+        regional.flat_map(|(_, costs)| costs).for_each(|cost| cost.grow(region_size));
         let redone =
             costs[&Stage::Match].iter().filter_map(|cost| Some([cost.shortened_seconds?, cost.cpu_seconds]));
         let waited = |span: &Span| f64::from(span.waits.inputs + span.waits.core + span.waits.outputs);
         let computing = first.values().map(|span| [span.cpu_seconds, span.end - span.start - waited(span)]);
-        let storing: f64 = costs[&Stage::Finish].iter().map(|cost| f64::from(cost.waits.outputs)).sum();
         Ok(Record {
             graph: Graph::new(&spec, Some(&plan)),
             core_share: ratio_of_sums(computing).ok_or("the report's tasks took no time")?,
             sent_bytes_per_second: report.kinds[&Kind::FinishRows].written_bytes as f64 / storing,
             redo_share: ratio_of_sums(redone).unwrap_or(USUAL_REDO_SHARE),
+            region_time: scaling.region_time,
             match_time: scaling.match_time,
             spec,
             plan,
@@ -156,13 +189,15 @@ impl Record {
     /// The task's CPU time. A `match` that need not write its survivors again reads them, and is shorter.
     pub fn seconds(&self, task: TaskId, wanted: &[Kind]) -> f64 {
         let cost = self.cost(task);
-        match task.stage {
-            Stage::Match if wanted.contains(&Kind::Survivors) => self.match_time * cost.cpu_seconds,
-            Stage::Match => {
-                self.match_time * cost.shortened_seconds.unwrap_or(self.redo_share * cost.cpu_seconds)
+        let factor = if self.graph.spec(task.stage).is_regional() { self.region_time } else { 1.0 };
+        factor
+            * match task.stage {
+                Stage::Match if wanted.contains(&Kind::Survivors) => self.match_time * cost.cpu_seconds,
+                Stage::Match => {
+                    self.match_time * cost.shortened_seconds.unwrap_or(self.redo_share * cost.cpu_seconds)
+                }
+                _ => cost.cpu_seconds,
             }
-            _ => cost.cpu_seconds,
-        }
     }
 
     /// For how long the task waited for its inputs, and for its outputs to be stored.

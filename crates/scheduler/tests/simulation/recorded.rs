@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::path::Path;
 
 use kestrel_scheduler::metrics::{Ending, Report};
-use kestrel_task::{Kind, Stage};
+use kestrel_task::{FileId, Kind, Stage, TaskId};
 
 use crate::faults::{Fault, Trouble};
 use crate::model::Model;
@@ -69,7 +69,8 @@ fn the_recorded_full_load_rebuilds_a_region_in_two_fifths_of_the_time() {
 
 /// Returns when the lost region's `refine` ended, when the last `measure` outside its team began, and when its `match` ended.
 fn rebuild_with_a_team(match_time: f64) -> [f64; 3] {
-    let scaling = Scaling { machines: Some(40), bytes: 0.5, has_true_forecast: true, match_time };
+    let scaling =
+        Scaling { machines: Some(40), bytes: 0.5, has_true_forecast: true, match_time, ..Scaling::NONE };
     let model = Model::recorded(Record::new(&full_load(), scaling).unwrap());
     let loss = Loss { after: Some(Stage::Refine), seconds: 0.0, region: Some(7) };
     let report = Scenario::of(vec![loss]).run(&model).ending.unwrap();
@@ -137,6 +138,34 @@ fn a_recorded_job_with_scouts_and_four_losses_takes_about_its_real_time() {
     let (report, job) = four_losses();
     let ratio = job.seconds / report.seconds;
     assert!((0.85..1.0).contains(&ratio), "the replay took {ratio} times as long");
+}
+
+#[test]
+fn a_replay_in_other_regions_keeps_the_work_and_the_bytes_of_each_point() {
+    let report = full_load();
+    let run = |regions, region_time| {
+        let scaling = Scaling {
+            machines: Some(40),
+            points: Some(6e7),
+            regions: Some(regions),
+            region_time,
+            ..Scaling::NONE
+        };
+        let record = Record::new(&report, scaling).unwrap();
+        let tasks = (0..regions * record.plan.chosen.layout.parts)
+            .map(|index| TaskId { stage: Stage::Search, index });
+        let files = (0..regions).map(|index| FileId { kind: Kind::Index, index });
+        [
+            tasks.map(|task| record.seconds(task, &[])).sum::<f64>(),
+            files.map(|id| record.bytes(id).unwrap() as f64).sum(),
+        ]
+    };
+    // Whole repeats of the recorded regions, so that both have the same mix.
+    let (few, many) = (run(report.regions, 1.0), run(2 * report.regions, 1.5));
+    assert!(
+        (many[0] / few[0] - 1.5).abs() < 1e-3 && (many[1] / few[1] - 1.0).abs() < 1e-3,
+        "{few:?} {many:?}"
+    );
 }
 
 #[test]
