@@ -99,6 +99,9 @@ pub const LEND_SECONDS_MIN: f64 = 0.1;
 /// The bytes that are still unwritten may be wrong by these shares: at first, once the first pass has been counted, and
 /// once it has been sent. Measured; see `journal/designs/scouts.md`.
 pub const UNWRITTEN_MARGINS: [f64; 3] = [0.2, 0.15, 0.08];
+/// From so many divided regions on, the later passes come to their forecast even if the first is a fifth under its own. Measured on
+/// eight jobs; see `journal/measurements/projection.md`.
+pub const STEADY_FORECAST_REGIONS_MIN: u32 = 100;
 /// The least margin, as a share of all bytes. Chosen, to cover the small files that the forecast does not list.
 pub const FORECAST_MARGIN_MIN: f64 = 0.01;
 /// Getting round a slow node leaves room for a loss and for this share of the margin, since the two seldom come in full

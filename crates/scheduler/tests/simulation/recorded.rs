@@ -168,6 +168,29 @@ fn a_replay_in_other_regions_keeps_the_work_and_the_bytes_of_each_point() {
     );
 }
 
+/// Its first pass was a sixth under its forecast, and the later ones were not.
+#[test]
+fn a_lost_rack_does_not_spend_what_a_small_first_pass_only_seems_to_save() {
+    let scaling = Scaling {
+        machines: Some(1000),
+        points: Some(1.2e9),
+        regions: Some(823),
+        region_time: 1.17,
+        bytes: 1.28,
+        ..Scaling::NONE
+    };
+    let model = Model::recorded(Record::new(&recorded("1200m-400-machines-in-order"), scaling).unwrap());
+    let scenario = Scenario {
+        rack_machines: 20,
+        has_shards_across_racks: true,
+        tunnel_bytes_per_second: Some(60e6),
+        step_seconds: 1.0,
+        ..Scenario::of(vec![Loss { after: Some(Stage::Refine), seconds: 0.0, region: None }])
+    };
+    let report = scenario.run(&model).ending.unwrap();
+    assert!(report.replication < 2.0, "{}", report.replication);
+}
+
 #[test]
 fn the_indexes_of_a_larger_job_begin_over_several_steps() {
     let scaling = Scaling { machines: Some(450), ..Scaling::NONE };
