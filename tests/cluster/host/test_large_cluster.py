@@ -38,15 +38,20 @@ def frozen(pids: list[int]):
     return pausing(map(Process.of, pids), alone=True)
 
 
+def free_nodes(config, status: dict) -> list[str]:
+    """Those of the control hosts that have neither a member of etcd nor Ray's head. If a member won the head, there are two."""
+    burdened = {status["ray"]["head"], *(member["host"] for member in status["etcd"])}
+    return [f"{host.name}-0" for host in config.control_hosts if host.name not in burdened]
+
+
+def seat_holder(etcd) -> str | None:
+    return (seat := etcd.get(records.COORDINATOR)) and seat.value["node"]
+
+
 def coordinator(cluster) -> str:
-    """Waits until the seat is on a host with neither a member of etcd nor Ray's head, where it stays."""
-
-    def on_a_free_host(status: dict) -> str | None:
-        burdened = {status["ray"]["head"], *(member["host"] for member in status["etcd"])}
-        seat = connect(cluster.config).get(records.COORDINATOR)
-        return seat and cluster.config.node(seat.value["node"]).host not in burdened and seat.value["node"]
-
-    return cluster.wait_for(on_a_free_host)
+    """Waits until the seat is on a free node, where it stays."""
+    config, etcd = cluster.config, connect(cluster.config)
+    return cluster.wait_for(lambda status: (node := seat_holder(etcd)) in free_nodes(config, status) and node)
 
 
 def test_leases_are_long_unless_a_successor_waits_for_them(cluster):
@@ -129,18 +134,16 @@ def test_the_seats_go_to_hosts_without_a_member_and_nobody_waits_for_the_host_th
 
 
 def test_an_idle_coordinator_makes_way_for_a_host_with_less_other_work(cluster):
-    etcd, first = connect(cluster.config), coordinator(cluster)
-
-    def holder() -> str | None:
-        return (seat := etcd.get(records.COORDINATOR)) and seat.value["node"]
-
-    host = cluster.config.node(first).host
-    with frozen(
-        [ProcessRegistry(cluster.config, host).find("raylet").pid]
-    ):  # So that no other worker starts.
-        os.kill(membership.members(etcd)[first].worker_pid, signal.SIGKILL)
-        Rig.until(lambda: holder() not in (None, first))
-    assert coordinator(cluster) == first
+    config, etcd = cluster.config, connect(cluster.config)
+    coordinator(cluster)
+    free = free_nodes(config, cluster.status())
+    raylets = [ProcessRegistry(config, config.node(node).host).find("raylet").pid for node in free]
+    with frozen(raylets):  # So that no other worker starts.
+        for node in free:
+            os.kill(membership.members(etcd)[node].worker_pid, signal.SIGKILL)
+        Rig.until(lambda: seat_holder(etcd) not in (None, *free))
+    assert coordinator(cluster) in free
+    cluster.wait_for(lambda status: all(node["worker_pid"] for node in status["nodes"][:RUNNING]))
 
 
 def test_a_host_with_spare_cores_spares_no_node_for_etcd_or_the_head(cluster):
