@@ -17,6 +17,9 @@ held to AVX2, and found the same pairs and lists. **We did not time any of this 
 | At home, for each point | 19.9, 19.8, 19.6 | 18.1, 18.1, 18.5 |
 | Making the groups, for each point | 0.80, 0.79, 0.79 | 0.86, 0.85, 0.87 |
 
+A whole job of those 11M points, in 4 regions of 16 parts, took 296, 303 and 308 CPU seconds, where it took 317, 321 and 327. Each pair ran at once on three cores, with the digest `c44e1a95`.
+It sends few sketches, so it is mostly the search at home. Where many pairs pass, nothing changed: lists of 100 took 11.1 s for 11.3, and a search by radius 8.4 for 8.4, in one run each.
+
 ## Each change
 
 Each was timed once, by itself.
@@ -47,4 +50,4 @@ right one, and the farthest row of each side decides how many of the other are s
 ## What is left
 
 Of a join, the tests are now 35%, projecting 13%, sorting points into strips 17%, listing and thinning queries 12%, and checking candidates 4%.
-Outside the search, no function had over 0.5% of the job's time, so we left decoding, `sketch` and `measure` alone. The kernel's page faults were under 1.5%.
+Outside the search, no function had over 0.5% of the job's time, so we left decoding, `sketch` and `measure` alone. The operating system had 1.5%.

@@ -84,6 +84,7 @@ A whole sweep has other margins, which hid them. So `pair/tests.rs` now holds ea
 | 0 or 1 ticks in all in marking tiles, where the code takes off 3 | Caught |
 | 2 ticks in all | Not an error. The comparison is of whole numbers, so the tick for the cast is to spare. |
 | The forward limit does not follow the reverse one | Caught. It takes one long radius in the group, and a pair on opposite sides of their centres. |
+| No error in the reach that rules out segments | Caught, by the test in the exchange's `reach.rs` |
 
 Our first cases used only 1.15 ticks. A flat cloud gets four axes, and the bound on each byte then keeps products at half their range.
 
