@@ -403,6 +403,10 @@ def test_an_orphan_is_still_wanted_after_the_drop_of_a_copy_that_could_not_stand
 
 def test_a_second_copy_of_a_batch_that_is_then_dropped_stops_no_job_and_does_not_come_back(twins):
     client, names = twins.rig.client, ("left", "repeated", "slow", "read", "mended")
+    # Unless the test above has dropped them, these copies stand in the way of `adopt --all`.
+    for dataset in ("revived", "fast", "pinned"):
+        if twins.live(dataset)["b"] == twins.folders[f"{dataset} old"]:
+            twins.drop(dataset)
     # As `status` advises, the revived copy whose files are gone is dropped, and ingested again.
     twins.rig.until(lambda: not any(twins.rig.listed(twins.folders["mended old"]).values()))
     client.drop("mended", "b")
