@@ -23,6 +23,7 @@ CARGO_TEST := cargo test --quiet --release --locked --workspace --exclude kestre
 STORE_TESTS := access:: files:: hostile:: network::
 # Every source file is type-checked, but for those that are older than the check.
 TYPED = $(filter-out $(file < scripts/untyped-files),$(shell find python bench -name '*.py' -o -name '*.pyi'))
+GO := $(CURDIR)/scripts/with-retries go
 # The versions of etcd that the tests of upgrades name.
 ETCDS := $(addprefix $(BIN)/etcd-,3.5.16 3.5.37 3.6.18 3.7.5)
 
@@ -132,13 +133,13 @@ lock: .venv/installed  ## Pin the Python dependencies again, after a change to p
 # An S3 server whose conditional writes are atomic. Go 1.21 or later fetches the toolchain that it needs.
 $(BIN)/versitygw: | .venv/installed
 	@scripts/require go:golang-go
-	GOBIN=$(CURDIR)/$(BIN) go install github.com/versity/versitygw/cmd/versitygw@v1.8.0
+	GOBIN=$(CURDIR)/$(BIN) $(GO) install github.com/versity/versitygw/cmd/versitygw@v1.8.0
 
 # Versions of etcd for the tests of upgrades. Its module has `replace` lines, which `go install` refuses.
 $(BIN)/etcd-%: | .venv/installed
 	@scripts/require go:golang-go
-	cd $$(mktemp -d) && trap 'rm -r "$$PWD"' EXIT && go mod init etcd && go get go.etcd.io/etcd/server/v3@v$* \
-		&& go build -o $(CURDIR)/$@ go.etcd.io/etcd/server/v3
+	cd $$(mktemp -d) && trap 'rm -r "$$PWD"' EXIT && go mod init etcd && $(GO) get go.etcd.io/etcd/server/v3@v$* \
+		&& $(GO) build -o $(CURDIR)/$@ go.etcd.io/etcd/server/v3
 
 build-tools:
 	@scripts/require cc:build-essential protoc:protobuf-compiler $(PYTHON):python3
