@@ -552,3 +552,4 @@ The entries go by component. Within each, those that lost data, gave a wrong ans
 - [Tests that raced the garbage collector](tests-that-raced-the-collector.md)
 - [A test of strips failed for some seeds](strip-test-compared-two-walks.md)
 - [Tests that depended on the hour, the load or a random subnet](tests-that-depended-on-luck.md)
+- [Tests that passed only after their neighbours](tests-that-needed-their-neighbours.md)
