@@ -1,7 +1,7 @@
 //! The attempts in flight, those that were given up for lost, and how often each task has failed.
 
 use std::cmp::Reverse;
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 use kestrel_task::{Stage, TaskId};
 
@@ -74,6 +74,9 @@ impl Attempt {
 #[derive(Default)]
 pub struct Attempts {
     running: BTreeMap<AttemptId, Attempt>,
+    /// The same by node and by task, so that a receipt need not look at them all.
+    by_node: BTreeSet<(NodeId, AttemptId)>,
+    by_task: BTreeSet<(TaskId, AttemptId)>,
     /// Each with the time at which it was given up.
     lost: BTreeMap<AttemptId, (Attempt, f64)>,
     next_id: AttemptId,
@@ -97,7 +100,7 @@ impl Attempts {
 
     /// Records a new attempt, and returns its id.
     pub fn start(&mut self, attempt: Attempt) -> AttemptId {
-        self.running.insert(self.next_id, attempt);
+        self.adopt(self.next_id, attempt);
         *self.started.entry(attempt.node).or_default() += 1;
         *self.begun.entry(attempt.need.task.stage).or_default() += 1;
         self.next_id += 1;
@@ -106,7 +109,17 @@ impl Attempts {
 
     /// Records an attempt that an earlier coordinator began.
     pub fn adopt(&mut self, id: AttemptId, attempt: Attempt) {
+        self.remove(id);
         self.running.insert(id, attempt);
+        self.by_node.insert((attempt.node, id));
+        self.by_task.insert((attempt.need.task, id));
+    }
+
+    fn remove(&mut self, id: AttemptId) -> Option<Attempt> {
+        let attempt = self.running.remove(&id)?;
+        self.by_node.remove(&(attempt.node, id));
+        self.by_task.remove(&(attempt.need.task, id));
+        Some(attempt)
     }
 
     /// Takes note that each stage has begun at least so many.
@@ -127,7 +140,12 @@ impl Attempts {
         self.running.values()
     }
 
-    /// The same, with their ids.
+    /// Those of one task.
+    pub fn running_at(&self, task: TaskId) -> impl Iterator<Item = &Attempt> {
+        self.by_task.range((task, 0)..=(task, AttemptId::MAX)).map(|(_, id)| &self.running[id])
+    }
+
+    /// All that hold a slot, with their ids. Their tasks and nodes must not be changed.
     pub fn running_mut(&mut self) -> impl Iterator<Item = (AttemptId, &mut Attempt)> {
         self.running.iter_mut().map(|(id, attempt)| (*id, attempt))
     }
@@ -145,7 +163,7 @@ impl Attempts {
     /// Takes note of a receipt, and returns its attempt if that was still running.
     pub fn end(&mut self, id: AttemptId) -> Option<Attempt> {
         self.lost.remove(&id);
-        self.running.remove(&id)
+        self.remove(id)
     }
 
     /// Whether this attempt's receipt is still to come. A node that was given up for dead may yet report.
@@ -160,7 +178,7 @@ impl Attempts {
 
     /// Gives up a running attempt for lost.
     pub fn give_up(&mut self, id: AttemptId, now: f64) -> Option<Attempt> {
-        let attempt = self.running.remove(&id)?;
+        let attempt = self.remove(id)?;
         self.lost.insert(id, (attempt, now));
         Some(attempt)
     }
@@ -168,7 +186,8 @@ impl Attempts {
     /// A task has succeeded on `node`, so the service of its other attempts begins now.
     pub fn note_success_on(&mut self, node: NodeId, now: f64) {
         self.hang_waves.clear();
-        for attempt in self.running.values_mut().filter(|attempt| attempt.node == node) {
+        for (_, id) in self.by_node.range((node, 0)..=(node, AttemptId::MAX)) {
+            let attempt = self.running.get_mut(id).expect("only running attempts are listed");
             (attempt.served_from, attempt.borrowed_seconds) = (now, 0.0);
         }
     }
