@@ -20,6 +20,7 @@ These are in order of time. The first five ran `cards`, with the earlier exchang
 | [four-hundred-machines](four-hundred-machines.md) | What does the full load take on 400 separate machines, with scouts? | 747 s at 1.93 through one loss, which is 1.9 times the even time; 508 s on faster processors. | For the commits and processors that it names. |
 | [where-the-time-goes](where-the-time-goes.md) | What do 400 machines do in each phase, and why are the last ones last? | They were idle for 40% of 638 s, and then for 37% of 540 s. On a harder seed the job took 709 s, and `99d274fb` 896. Control hosts of one core are a bottleneck. | For the commits that it names. |
 | [sixty-machines](sixty-machines.md) | Can 60 small machines run the full load? | One night took 64 minutes, at a replication of 2.23. The planner had chosen segments that it did not need. | For the commit that it names. |
+| [projection](projection.md) | What would 1,000 machines do? | By the planner and the replay: 1.2 billion points in 6 to 13 minutes through the loss of a rack, and 21 billion in about two hours. | It is a projection. |
 | [forecast-sweep](forecast-sweep.md) | Do undisturbed jobs on spoilt data stay under 2? | All that were run did, with slightly fewer regions. | For the commits that it names. |
 | [limit-under-faults](limit-under-faults.md) | What does keeping the limit through faults cost? | Up to 5% of the time with room, and half without. | For the simulation. |
 | [many-batches-and-repeats](many-batches-and-repeats.md) | Do a replayed day and 12,000 batches work? | The first does. The second is measured only in part. | Yes. |
