@@ -6,7 +6,6 @@ import mmap
 import os
 import re
 import signal
-import time
 from collections.abc import Iterator
 from functools import partial
 from pathlib import Path
@@ -14,7 +13,7 @@ from pathlib import Path
 import pytest
 from kestrel import cli, errors
 from kestrel.cluster.catalog import catalog, datasets, keys, pins, records
-from kestrel.cluster.etcd import Etcd, Get, Put, connect, connect_to, corruption
+from kestrel.cluster.etcd import Etcd, Get, Put, connect, connect_to
 from kestrel.cluster.etcd.checksum import Unchecked
 from kestrel.cluster.etcd.members import DESIRED_MEMBERS, members
 from kestrel.cluster.jobs import client, question
@@ -31,6 +30,12 @@ from tests.files import find_files
 
 REFUSED, UNAVAILABLE = 4, 7
 DATABASE = "etcd/data/member/snap/db"
+NO_PERIODIC_COMPARISON = """import sys
+if sys.orig_argv[1:4] == ["-m", "kestrel", "host"]:
+    from kestrel.cluster.etcd import corruption
+
+    corruption._PERIOD_SECONDS = 3600
+"""
 
 
 def damage(rig, host: str, good: bytes, bad: bytes) -> None:
@@ -40,7 +45,7 @@ def damage(rig, host: str, good: bytes, bad: bytes) -> None:
 
 
 def keep_damaged_members(rig) -> Path:
-    """Until the path is unlinked, a report of damage does not have a member replaced in the middle of a test."""
+    """Until the path is unlinked, the members are not compared, so none is replaced in the middle of a test."""
     return rig.arm("etcd.before_compare", "always hold")
 
 
@@ -124,7 +129,7 @@ def put_without_checksum(rig, key: str, text: str) -> None:
 
 
 def damage_folder(rig, host: str, key: str, folder: str) -> None:
-    """Returns once the member gives that record with another folder, and just after it was last compared."""
+    """Returns once the member gives that record with another folder."""
     note = rig.cluster.dir / host / "etcd/data/agreed.json"
     rig.until(lambda: note.exists() and len(json.loads(note.read_text())["indexes"]) == 3)
     member, bad = connect_to(rig.config, [host], patience=120), f'"folder":"{folder[:-1]}g'
@@ -235,7 +240,7 @@ def wait_until_compared(rig, host: str) -> None:
 
 
 def damage_record(rig, host: str, key: str, good: bytes, bad: bytes) -> None:
-    """Returns once the member gives that record otherwise than it did, and just after it was last compared."""
+    """Returns once the member gives that record otherwise than it did."""
     wait_until_compared(rig, host)
     member = connect_to(rig.config, [host], patience=120)
     before = member.get(key)
@@ -439,12 +444,15 @@ def test_a_client_that_can_hear_of_no_second_member_says_so(start_rig):
 
 
 @pytest.mark.parametrize("finder", ["ingest", "listing"])
-def test_a_member_that_is_found_to_differ_is_replaced_before_its_next_periodic_comparison(start_rig, finder):
+def test_a_member_that_is_found_to_differ_is_replaced_before_its_next_periodic_comparison(
+    start_rig, tmp_path, monkeypatch, finder
+):
+    (tmp_path / "sitecustomize.py").write_text(NO_PERIODIC_COMPARISON)
+    monkeypatch.setenv("PYTHONPATH", str(tmp_path), prepend=os.pathsep)
     rig = three_members_and_a_batch(start_rig)
     raise_revision(
         rig, "host1", keys.dataset("cards") if finder == "ingest" else keys.batch("cards", "monday")
     )
-    last_compared = (rig.cluster.dir / "host1/etcd/data/agreed.json").stat().st_mtime
     if finder == "ingest":
         with pytest.raises(errors.UnavailableError, match="etcd is damaged"):
             ingest_tuesday(rig, asking_first(rig, "host1"))
@@ -453,7 +461,6 @@ def test_a_member_that_is_found_to_differ_is_replaced_before_its_next_periodic_c
 
     keep_damaged_members(rig).unlink()
     rig.until(lambda: kept_aside(rig.cluster, "host1"))
-    assert time.time() < last_compared + corruption._PERIOD_SECONDS
     rig.cluster.wait_for(lambda status: len(voters(status)) == 3)
     ingest_tuesday(rig, asking_first(rig, "host1"))
     assert len(rig.client.run("cards", "night", k=2)) == 150

@@ -111,9 +111,7 @@ class CorruptionCheck:
         with contextlib.suppress(UnavailableError, Rejected):
             (found,) = self._own.txn(then=[Get(DISAGREEMENT, keys_only=True)], fast=True).reads
             self._reported = found[0].modified if found else 0
-        if is_new := self._reported != last:
-            _native.failpoint("etcd.before_compare")
-        return is_new
+        return self._reported != last
 
     def _settle(self, found: _Comparison, process: Process) -> None:
         """Nothing is done on one comparison: either step leaves etcd with no member to spare, or with none."""
@@ -190,6 +188,7 @@ class CorruptionCheck:
         """None unless this member and another are in `progress`, and all that are gave a hash."""
         if self._me not in progress or len(progress) < 2:
             return None
+        _native.failpoint("etcd.before_compare")
         return compare(self._config, list(progress), min(each.revision for each in progress.values()))
 
 
