@@ -40,6 +40,7 @@ from kestrel.cluster.etcd.cold_start import (
 )
 from kestrel.cluster.etcd.ctl import etcdctl
 from kestrel.cluster.etcd.disk import ask_hosts
+from kestrel.cluster.etcd.majority import Ballot
 from kestrel.cluster.etcd.members import DESIRED_MEMBERS
 from kestrel.cluster.membership import every_node
 from kestrel.cluster.processes import ProcessRegistry
@@ -92,6 +93,7 @@ def backup(config: Config, file: Path) -> None:
 def _save(config: Config, host: str, voters: list[str], draft: Path) -> None:
     """Saves the database of the member on `host`. Raises `UnavailableError` unless that is shown to be sound."""
     member = connect_to(config, [host], 0)
+    member.ballot = Ballot({})  # Every read must be answered by the member that answered the first.
     _read_every_record(member)
     done = etcdctl(config, [host], ["snapshot", "save", str(draft)], capture_output=True, text=True)
     if done.returncode:
@@ -109,6 +111,7 @@ def _save(config: Config, host: str, voters: list[str], draft: Path) -> None:
         raise UnavailableError(
             f"no other member of etcd agrees with the one on {host}; try again in five minutes"
         )
+    member.txn()  # A damaged member may have been replaced meanwhile, and its successor would agree with the others.
 
 
 def _read_every_record(member: Etcd) -> None:
