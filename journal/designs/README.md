@@ -50,10 +50,11 @@ Each entry records one decision: the problem, the options with their numbers, th
 | [dense-regions](dense-regions.md) | Why was a dense region slow, above all on AVX2? | Its bytes were too coarse, and its cells overlapped. | Yes. |
 | [join-and-planes](join-and-planes.md) | How cheap can the exchange's range join be? | Planes rule out more than boxes, but both aims were missed. | Yes. |
 | [sweep](sweep.md) | How does a join avoid boxes, planes and frames? | By sweeps between clusters of bytes: `match` is 1.4 to 1.8 times as fast, if its calls are large. | Yes. |
-| [sweep-at-home](sweep-at-home.md) | Does the sweep also speed up a region's search of itself? | By 1.1 to 1.7 times in one part, and 1.1 to 1.25 in 16, which test most pairs twice. | Yes. |
+| [sweep-at-home](sweep-at-home.md) | Does the sweep also speed up a region's search of itself? | By 1.1 to 1.7 times in one part, and 1.1 to 1.25 in 16, which test most pairs twice. | Yes, but parts are now swept sooner. |
 | [sweep-strips](sweep-strips.md) | Is a join slow because its borders are sparse? | No. Strips of two tiles, 16-bit projections and prefetches gain a tenth, and the rest has no hot spot. | Yes. |
 | [sweep-overheads](sweep-overheads.md) | What can the sweep gain with no new bound? | About a tenth, from fewer branches, spread prefetches and a wider last pass of k-means. | Yes. |
 | [home-in-parts](home-in-parts.md) | Do 16 parts slow the search at home? | By a sixth, so they stay. Fewer cache misses gain 4 to 8%. | Yes. |
+| [million-point-regions](million-point-regions.md) | Do the small stages hold back a job whose regions have a million points? | No, the search does. It gains 6% by sweeping from its first part and meeting in bands, and smaller regions are swept too. | Yes. |
 | [planes-for-groups](planes-for-groups.md) | Where can the join lose more of its time? | Planes for whole groups, and k-means leaves: 0.6 of the time in a large region. | Yes. |
 | [screen](screen.md) | What is left to save on AVX2? | A first test on fewer coordinates, which sets its own width: a tenth to a seventh of the join. | Yes. |
 | [compact-blocks](compact-blocks.md) | Can a join test fewer pairs? | Sorted queries, in blocks that end at gaps: 0.80 to 0.89 of the join, and 0.95 of the home search. | Yes. |

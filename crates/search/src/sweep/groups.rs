@@ -26,9 +26,9 @@ pub(super) struct Sizes {
     pub queries_to_build: usize,
     /// A set of queries is swept if it has one for so many points. At about that density, the walk is as fast.
     pub points_per_query_to_sweep: usize,
-    /// The coordinates in an index whose search of all its own points is swept, and in one whose search of a part is.
+    /// The coordinates from which an index's search of its own points is swept.
     /// With any but 0, that also takes [`Simd::SWEEP_IS_TUNED`].
-    pub coordinates_to_sweep_own: [usize; 2],
+    pub coordinates_to_sweep_own: usize,
     /// The least and the most points in a mean group.
     pub group: [usize; 2],
 }
@@ -39,7 +39,7 @@ pub(super) const EAGER: Sizes = Sizes {
     takes_flat: true,
     queries_to_build: 0,
     points_per_query_to_sweep: usize::MAX,
-    coordinates_to_sweep_own: [0; 2],
+    coordinates_to_sweep_own: 0,
     group: [40, 150],
 };
 pub(super) const SIZES: Sizes = Sizes {
@@ -47,7 +47,7 @@ pub(super) const SIZES: Sizes = Sizes {
     takes_flat: false,
     queries_to_build: 200_000,
     points_per_query_to_sweep: 150,
-    coordinates_to_sweep_own: [12_000_000, 22_000_000],
+    coordinates_to_sweep_own: 12_000_000,
     group: [700, 2048],
 };
 /// A search of this share of the index's points counts as one of all.
@@ -68,6 +68,8 @@ const AXIS_PAIR_POSITIONS: u32 = 40;
 pub(crate) struct LazyGroups {
     sizes: Sizes,
     asked: AtomicUsize,
+    /// Whether the index stays for the other parts of its search.
+    is_kept: AtomicBool,
     is_claimed: AtomicBool,
     groups: OnceLock<Option<Groups>>,
 }
@@ -102,7 +104,18 @@ impl Default for LazyGroups {
 
 impl LazyGroups {
     pub(super) fn with(sizes: Sizes) -> Self {
-        Self { sizes, asked: 0.into(), is_claimed: false.into(), groups: OnceLock::new() }
+        Self {
+            sizes,
+            asked: 0.into(),
+            is_kept: false.into(),
+            is_claimed: false.into(),
+            groups: OnceLock::new(),
+        }
+    }
+
+    /// See [`Index::expect_more_parts`](crate::Index::expect_more_parts).
+    pub fn expect_more_parts(&self) {
+        self.is_kept.store(true, Relaxed);
     }
 
     /// The groups for a call with so many queries. `None` if the index has no bulk, they are not worth making yet, or it is cancelled.
@@ -137,11 +150,15 @@ impl LazyGroups {
         // Without its seeds, the walk takes two or three times as long as the sweep.
         let is_seeded = k < SEEDED_MAX;
         let is_part = is_seeded && (entries as f64) < WHOLE_SHARE_MIN * points.len() as f64;
-        let least = if is_seeded { self.sizes.coordinates_to_sweep_own[usize::from(is_part)] } else { 0 };
+        let least = if is_seeded { self.sizes.coordinates_to_sweep_own } else { 0 };
         let is_faster = least == 0 || S::SWEEP_IS_TUNED && points.coords.len() >= least;
         (is_faster && (1..=NEIGHBOURS_MAX).contains(&k) && entries > 0).then_some(())?;
         // One part does not repay the groups, and an index that is read anew for each task never gets a second.
-        let counted = if is_part { entries.min(self.sizes.queries_to_build / 2) } else { entries };
+        let counted = match is_part {
+            true if self.is_kept.load(Relaxed) => points.len(),
+            true => entries.min(self.sizes.queries_to_build / 2),
+            false => entries,
+        };
         self.get(simd, (points, patches), counted, cancelled).filter(|groups| entries >= groups.queries_min)
     }
 }

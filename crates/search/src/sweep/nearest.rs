@@ -28,7 +28,7 @@ use crate::simd::{Floats, Shorts, Simd, TUNED_DIM, prefetch_row, specialised, ve
 
 /// The rounds end with a group's nearest so many. All the rest make a last one.
 const ROUND_ENDS: [usize; 3] = [6, 24, 96];
-/// In the last round, a *band* of so many asking groups stays in the cache while the others go by.
+/// After the first round, a *band* of so many asking groups stays in the cache while the others go by.
 const BAND: usize = 16;
 /// A block's reaches are renewed once it has had a change for so many members.
 const MEMBERS_PER_CHANGE: usize = 16;
@@ -136,24 +136,42 @@ impl<'a, S: Simd> Nearest<'a, S> {
             self.begin(worker, &mut askers[0]);
             Some(())
         })?;
-        let mut start = 0;
+        let (band, mut start) = (BAND.min(asking.len().div_ceil(4 * rayon::current_num_threads())), 0);
         for end in ROUND_ENDS {
-            self.each_band(&asking, 1, |worker, askers| {
-                let asker = &mut askers[0];
-                for &other in nearby[asker.number].iter().take(end).skip(start) {
-                    if holds(asker.number, other as usize) {
-                        self.load(worker, other as usize, true)?;
-                        self.meet(worker, asker, other as usize);
-                    }
-                }
-                Some(())
-            })?;
+            let due = |own: usize| {
+                let others = nearby[own].iter().take(end).skip(start).map(|&other| other as usize);
+                others.filter(move |&other| holds(own, other))
+            };
+            // The first few meetings shorten the limits most, so each group takes those by itself, nearest first.
+            let size = if start == 0 { 1 } else { band };
+            self.each_band(&asking, size, |worker, askers| self.meet_nearby(worker, askers, due))?;
             start = end;
         }
         let longest = Vec::from_iter((0..self.lists.len()).map(|number| self.longest_reach(number)));
-        let band = BAND.min(asking.len().div_ceil(4 * rayon::current_num_threads()));
         self.each_band(&asking, band, |worker, askers| self.meet_the_rest(worker, askers, (&met, &longest)))?;
         Some(self.end())
+    }
+
+    /// An earlier round of a band, given the groups that each has `due`. Those of a band are mostly the same, and each is
+    /// taken in hand once. `None` if cancelled.
+    fn meet_nearby<I: Iterator<Item = usize>>(
+        &self,
+        worker: &mut Worker,
+        askers: &mut [Asker],
+        due: impl Fn(usize) -> I,
+    ) -> Option<()> {
+        let mut meetings = Vec::new();
+        for (place, asker) in askers.iter().enumerate() {
+            meetings.extend(due(asker.number).map(|other| (other, place)));
+        }
+        if askers.len() > 1 {
+            meetings.sort_unstable();
+        }
+        for with_one in meetings.chunk_by(|a, b| a.0 == b.0) {
+            self.load(worker, with_one[0].0, true)?;
+            with_one.iter().for_each(|&(other, place)| self.meet(worker, &mut askers[place], other));
+        }
+        Some(())
     }
 
     /// The last round of a band, given the groups that each group has `met`, and its `longest` reach.

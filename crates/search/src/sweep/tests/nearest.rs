@@ -152,3 +152,19 @@ fn the_nearest_beside_a_patch_that_is_not_swept_equal_brute_force() {
     // Here it is swept, and its points and those about it give up.
     assert!((0.3..0.6).contains(&check_nearest(1, &points, 20, Sizes { bulk_patch_min: 2600, ..EAGER })));
 }
+
+#[test]
+fn a_first_part_makes_the_groups_only_if_more_are_expected() {
+    let points = numbered(24, cloud(&mut Random(1), 3000, 24, 24, [1.0, 0.0]));
+    let [alone, first_of_many] = [false, true].map(|are_more_expected| {
+        let index = with_sizes(Index::build(points.clone()), Sizes { queries_to_build: 600, ..EAGER });
+        if are_more_expected {
+            index.expect_more_parts();
+        }
+        let lists = index.self_neighbours_in(0..200, 20, None, &|| false).unwrap();
+        let groups = index.groups.get(Portable, (matrix(index.points()), &index.patches), 0, &|| false);
+        assert_eq!(groups.is_some(), are_more_expected);
+        lists
+    });
+    assert_eq!(alone, first_of_many);
+}
