@@ -38,6 +38,8 @@ No assertion changed. Each of the two tests then passed ten runs on crowded core
 - **An idle coordinator.** Its test took for granted that one control host has neither a member of etcd nor Ray's head. There are two if a member wins the head, against a start of only 3 s.
   The test now ends the workers of all such hosts. This was found by reading. It passed ten runs, and one in which a member was made to win.
 - **Go's downloads.** In a full run, one look-up of the module proxy's name timed out, and the four builds of etcd failed at once. They now go through `scripts/with-retries`. No test is retried.
+- **Seed 9000000008** passed the harness's 800 s in that run, while it was reading its results back. Other large clusters shared its four cores, and `status` took 10 to 25 s. With four cores to itself it took 105 s.
+  Afterwards the fifteen seeds of the tests and 12000000002 all passed, six at a time on sixteen cores, in 61 to 274 s. The limit is unchanged.
 
 ## A machine without threads
 
