@@ -202,6 +202,11 @@ On the larger hosts, the release's 400 had all passed within 51 s.
 The leader's core was full for two minutes, of which etcd had a third. Its log has 3,434 rejected connections, 4,740 slow checks and 828 failures to revoke a lease, and Ray's head moved.
 Of the 55, 43 found no second host for their label, 10 found only the same three hosts for a shard, and 2 timed out. So we *infer* that most nodes had lost their leases. A slow etcd still costs leases, and an ingest does not wait for the members to return.
 
+## A rack of twenty
+
+**The question.** Does the full load commit under 2 when twenty machines go at once, as `match` ends? And what do a coordinator away from etcd and a cheaper schedule gain, on the same seed?
+The replay says 738 to 956 s at 1.97, but it has neither the repair of 5% of all stored files, nor a coordinator that loses twenty connections on one core.
+
 ## On one machine
 
 `kestrel knn` with AVX2 on an otherwise idle EPYC of 32 cores, three times for each commit in turn. The three jobs ran side by side, on 16, 8 and 8 cores. Each had one digest, and replications within 0.001.
