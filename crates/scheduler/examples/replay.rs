@@ -48,6 +48,9 @@ struct Options {
     /// make each loss take a rack of this many machines
     #[argh(option, default = "NonZero::<usize>::MIN")]
     rack: NonZero<usize>,
+    /// but the first so many losses take only one machine
+    #[argh(option, default = "0")]
+    lone: usize,
     /// keep each shard's two copies in different racks, as a cluster that names its racks does
     #[argh(switch)]
     shards_across_racks: bool,
@@ -139,6 +142,7 @@ fn replay(options: Options) -> Result<(), String> {
     let mut scenario = Scenario {
         losses: Vec::new(),
         rack_machines: options.rack.get(),
+        lone_losses: options.lone,
         has_shards_across_racks: options.shards_across_racks,
         speed_spread: options.speed_spread.unwrap_or(0.0),
         tunnel_bytes_per_second: options.tunnel.map(|megabytes| 1e6 * megabytes),
@@ -158,8 +162,9 @@ fn replay(options: Options) -> Result<(), String> {
     scenario.losses.extend(recorded_losses(&report).into_iter().take(options.lose_recorded));
 
     let replay = scenario.run(&model);
-    for (seconds, machine) in &replay.struck {
-        let what = if scenario.rack_machines > 1 { "the rack of machine" } else { "machine" };
+    for (place, (seconds, machine)) in replay.struck.iter().enumerate() {
+        let is_rack = scenario.rack_machines > 1 && place >= scenario.lone_losses;
+        let what = if is_rack { "the rack of machine" } else { "machine" };
         println!("lost {what} {machine} at {seconds:.0} s");
     }
     let simulated = replay.ending.map_err(|failure| format!("the job failed: {failure:?}"))?;

@@ -191,6 +191,33 @@ fn a_lost_rack_does_not_spend_what_a_small_first_pass_only_seems_to_save() {
     assert!(report.replication < 2.0, "{}", report.replication);
 }
 
+/// The recorded job kept all its room for a rack, and one core rebuilt its lost region.
+#[test]
+fn a_lone_late_loss_gets_a_team_and_the_job_can_still_lose_a_rack() {
+    const REGION: u32 = 32;
+    let scaling = Scaling { bytes: 1.04, ..Scaling::NONE };
+    let model = Model::recorded(Record::new(&recorded("1200m-380-machines"), scaling).unwrap());
+    let lone = Loss { after: None, seconds: 295.0, region: Some(REGION) };
+    let rack = Loss { after: Some(Stage::Shrink), seconds: 0.0, region: None };
+    let scenario = Scenario {
+        rack_machines: 20,
+        lone_losses: 1,
+        has_shards_across_racks: true,
+        tunnel_bytes_per_second: Some(60e6),
+        step_seconds: 0.3,
+        ..Scenario::of(vec![lone, rack])
+    };
+    let replay = scenario.run(&model);
+    let (report, lost_at, rack_at) = (replay.ending.unwrap(), replay.struck[0].0, replay.struck[1].0);
+    let builders = report.timeline.iter().filter(|span| {
+        span.task == TaskId { stage: Stage::Index, index: REGION }
+            && span.ending == Ending::Done
+            && (lost_at..rack_at).contains(&span.start)
+    });
+    assert!(builders.count() > 3);
+    assert!(report.replication < 2.0, "{}", report.replication);
+}
+
 #[test]
 fn the_indexes_of_a_larger_job_begin_over_several_steps() {
     let scaling = Scaling { machines: Some(450), ..Scaling::NONE };
