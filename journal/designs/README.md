@@ -93,6 +93,7 @@ Each entry records one decision: the problem, the options with their numbers, th
 | [shorter-end](shorter-end.md) | How can the stages after `match` be cheaper, or fewer? | They take 0.8 of their CPU time. Groups, and a later second copy, seemed to gain little. | Yes. [Groups were built later](groups.md). |
 | [groups](groups.md) | Which of the closing barriers can go? | `refine` and `measure` run in groups, and a large job with room answers exactly. | Yes; not yet timed on a cluster. |
 | [teams](teams.md) | How can a lost region be rebuilt sooner? | Up to 17 machines each build its index, and share its searches. | Yes. |
+| [room-for-a-rack](room-for-a-rack.md) | May a team use the room that is kept for a rack? | Only that of a large job's one late loss. Lent more widely, it starves later losses. | Yes, by the replay alone. |
 
 ## Storage and the cluster
 

@@ -18,7 +18,7 @@ These are in order of time. The first five ran `cards`, with the earlier exchang
 | [full-load-balanced](full-load-balanced.md) | What does it take once the borders' rules are balanced? | 543 and 686 s, at 1.91 and 1.94. [even-hosts](../designs/even-hosts.md) has the runs that followed. | For the commits that it names. |
 | [balance-or-forecast](balance-or-forecast.md) | Why did 400 machines send 0.27 more than forecast? | About 0.05 for `balance`, and the rest is the forecast's error. | As an estimate. |
 | [four-hundred-machines](four-hundred-machines.md) | What does the full load take on 400 separate machines, with scouts? | 747 s at 1.93 through one loss, which is 1.9 times the even time; 508 s on faster processors. | For the commits and processors that it names. |
-| [where-the-time-goes](where-the-time-goes.md) | What do 400 machines do in each phase, and why are the last ones last? | They were idle for 40% of 638 s, and then for 37% of 540 s. On a harder seed the job took 709 s, and `99d274fb` 896. Control hosts of one core are a bottleneck. | For the commits that it names. |
+| [where-the-time-goes](where-the-time-goes.md) | What do 400 machines do in each phase, and why are the last ones last? | They were idle for 40% of 638 s, and then for 37% of 540 s. On a harder seed the job took 709 s, and `99d274fb` 896. Faster machines took 521 s, and 607 through the loss of a rack. | For the commits that it names. |
 | [sixty-machines](sixty-machines.md) | Can 60 small machines run the full load? | One night took 64 minutes, at a replication of 2.23. The planner had chosen segments that it did not need. | For the commit that it names. |
 | [projection](projection.md) | What would 1,000 machines do? | By the planner and the replay: 1.2 billion points in 6 to 13 minutes through the loss of a rack, and 21 billion in about two hours. | It is a projection. |
 | [forecast-sweep](forecast-sweep.md) | Do undisturbed jobs on spoilt data stay under 2? | All that were run did, with slightly fewer regions. | For the commits that it names. |

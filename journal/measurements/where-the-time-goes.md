@@ -207,6 +207,47 @@ Of the 55, 43 found no second host for their label, 10 found only the same three
 **The question.** Does the full load commit under 2 when twenty machines go at once, as `match` ends? And what do a coordinator away from etcd and a cheaper schedule gain, on the same seed?
 The replay says 738 to 956 s at 1.97, but it has neither the repair of 5% of all stored files, nor a coordinator that loses twenty connections on one core.
 
+**The answer: 607 s at a replication of 1.977. The 380 machines that were left then took 521 s at 1.84, with one more lost.** Each ran once, at 6ccbad04, and had the digest `92e23023` again.
+`verify` passed the first in 117 s, after both losses. The machines were EPYCs of one core held to AVX2, control hosts included, in twenty named racks. The victims were destroyed with their disks as `match` ended.
+
+**These machines were faster, so the times do not compare with the 709 and 896 s above.** `index`, `sketch` and `finish`, whose code is the same, took 0.6 to 0.7 of the CPU time. So did the whole job, so the sweep's last gain does not show here.
+`99d274fb` did not run on them. Scaled so, it would take about 600 s on 400 with one lost, and our 521 s on 380 would be 0.87 of that.
+
+| Phase | Rack (`1200m-400-machines-rack-lost`): last ends, s | One (`1200m-380-machines`): half done | 90% | Last | CPU s a machine | Worker | Stores and control | Network | Stolen | Idle |
+|---|---|---|---|---|---|---|---|---|---|---|
+| Round 0 | 16 | 7 | 8 | 13 | 1 | 25% | 3% | 10% | 5% | 59% |
+| `route` | 25, for 90% | 16 | 18 | 20 | 3 | 47% | 3% | 10% | 6% | 35% |
+| `index`, `profile` | 53 | 36 | 39 | 46 | 8 | 55% | 5% | 18% | 10% | 13% |
+| `search` | 156 | 102 | 119 | 145 | 50 | 78% | 3% | 9% | 5% | 6% |
+| `sketch` | 170 | 115 | 135 | 161 | 12 | 83% | 3% | 7% | 3% | 4% |
+| `match` | 269, for 90% | 257 | 262 | 271 | 111 | 77% | 2% | 8% | 4% | 8% |
+| `refine`, `measure`, and the loss | 510 | 359 | 360 | 450 | 8 | 9% | 2% | 6% | 4% | 80% |
+| `shrink` to `merge` | 550 | 477 | 478 | 479 | 8 | 5 to 38% | 3% | 3 to 13% | 2 to 7% | 39 to 90% |
+| `finish` | 579 | 493 | 497 | 501 | 4 | 28% | 9% | 23% | 12% | 27% |
+| Scores | 601 | 516 | 516 | 517 | 4 | 22% | 4% | 10% | 5% | 61% |
+| **All** | **603** | | | **518** | **210** | **42%** | **3%** | **8%** | **5%** | **43%** |
+
+The client waited about 3 s longer than the reports say.
+
+**The control hosts are no longer the bottleneck.** The coordinator and Ray's head each had a host without a member of etcd, and kept it. The coordinator used 0.28 of its core and left 0.37 idle.
+All 400 ingests at once passed at the first try, the last in 48 s. Round 0 and `route` took 20 s where they had taken 66, and the closing stages 68 s for 118. Faster machines explain part of each.
+All twenty machines of the rack were written off in one step, and every file had two copies again when we looked, half a minute after the commit.
+
+| Seconds of the 518 | Cause | What we did, or would try |
+|---|---|---|
+| 251 | From `index` to the end of `match`, for 181 s of computing | Fewer sketches, or fewer pairs for each. |
+| 179 | **The loss: one core rebuilt the region, with no team and no scout.** The budget kept all its room for another rack. | [A team may now borrow that room](../designs/room-for-a-rack.md). The replay gives 410 s for the job. No real run has confirmed it. |
+| 68 | The closing stages, for 16 s of work | [The later second copy](../designs/groups.md#the-second-copy). |
+| 20 | Round 0 and `route` | A plan that is ready at the submission. |
+
+Of the 179 s, 15 went to one `route` that waited for its machine's core. That machine spent over half of those seconds in its kernel, and sent and wrote nearly nothing. We do not know why.
+
+The rack cost 230 s. Its twenty regions had some scouts and no teams, and all waited for the `match` of five owners for the last minute.
+
+### A thousand machines were not run
+
+Starting and filling 400 machines took ten minutes before the first job, and what we could still borrow would have held 1,000 for fourteen. So 400 is the most that has run, and [the projection](projection.md) stands in for more.
+
 ## On one machine
 
 `kestrel knn` with AVX2 on an otherwise idle EPYC of 32 cores, three times for each commit in turn. The three jobs ran side by side, on 16, 8 and 8 cores. Each had one digest, and replications within 0.001.
