@@ -33,4 +33,5 @@ So the rack's room had been serving as a reserve for late losses, by accident.
 ## What it costs
 
 A rack that is lost after such a team has about 0.04 less for its scouts, which cost up to 33 s in the replay. A job that had barely room for the rack could then pass its limit by as much.
+Among 400 nodes the rounds of pings are 2.7 s apart, so a rack that is found in two rounds can look like one host for a moment, and borrow as much. The real one was found in one.
 Jobs of under 100 regions are unchanged, since a team there costs as much as a rack. The rule has not run on real machines.
