@@ -5,3 +5,9 @@
 | 4df6be0d | 3,477, beside other work | The rack's test | It took for granted that the host of Ray's head never wins the first election. It now holds the election once every worker is up. |
 | f31a59fb | 2,226 | A planted bug that no longer applied | Groups had moved its lines. |
 | | | A result that is mended in a bucket | The planner had begun to fit that job in one segment, and the test needs two files. |
+| e16ab453 | 1,829 | A test of `test_half_connected.py` | Most likely, [a leader of etcd that received no full packets stayed in office](../bugs/wrong-mtu-kept-the-seat.md). |
+| 6ccbad04 | 1,683, beside other work | The four builds of etcd, so the tests of upgrades did not run | One look-up of the module proxy's name timed out. Go's downloads are now tried again. The four tests passed afterwards. |
+| | | Fault seed 9000000008 | It passed the harness's 800 s [while other clusters shared its cores](../bugs/tests-that-needed-their-neighbours.md#found-on-the-way). |
+| b63b8344 | 1,137 | None | |
+
+The last run peaked at 26,900 threads, of the machine's 32,768. About 5,000 of other work were there when it began, and we did not note when those ended.
