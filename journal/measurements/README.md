@@ -34,6 +34,7 @@ These are in order of time. The first five ran `cards`, with the earlier exchang
 | [against-7134446](against-7134446.md) | Is `837c534` faster than `7134446`? | 1.6 times as fast on `ledger`, and slower on `cards`. | For the commits that it names. |
 | [against-9dd3fd9](against-9dd3fd9.md) | Does `5478033` take a fifth less CPU time than `9dd3fd9`? | No: a tenth less on `ledger`. `cards` still takes 5 to 16% more than at `7134446`. | For the commits that it names. |
 | [against-08b52fe](against-08b52fe.md) | Did the fixes after `08b52fe` slow the main job? | No: 91 s against 95 at 30M. Another seed shows the full load's failure cheaply. | For the commits that it names. |
+| [against-99d274fb](against-99d274fb.md) | Does a job take half the CPU time of `99d274fb`? | On data of higher dimension it does. Dense `ledger` takes 0.61, and the main job on one machine 0.83 to 0.90 of the time. | For the commits that it names. |
 | [lost-racks-and-hosts](lost-racks-and-hosts.md) | What does a lost rack, a notice or a lost host cost at 30M? | A rack took at most 1.05 times the calm time, and 1.31 in the simulated full load. One host of 30 added 4 to 19%. | For the commits that it names. |
 | [cpu-time](cpu-time.md) | Does a job take 0.8 of the CPU time of `08b52fe`? | No: 0.85 to 0.92 on connected data with AVX2, and as long as before on clustered data. | For the commits that it names. |
 | [figures](figures.md) | How do hard data, a huge bot and other libraries compare? | Connected data kept to the limit only on fewer regions. | For the commits that it names. |
@@ -64,7 +65,7 @@ These are in order of time. The first five ran `cards`, with the earlier exchang
 | [closing-checks](closing-checks.md) | What did the last checks find, and what is left? | Four ways to lose data under notice, all mended; the scripts; the main job beside `91b70f1`; the leads. | For the commits that it names. |
 | [rare-failures](rare-failures.md) | Can a test fail by the luck of its draw? | One property test was wrong, and the nightly script's tests failed at midnight. Both are mended. | For the tests of that day. |
 | [second-readings-after-99d274fb](second-readings-after-99d274fb.md) | Do the fixes after `99d274fb` hold, and are the changed tests as strict? | Nine finds, mended wholly or in part. Three tests had become weaker, and two of them hid a find. | For the commits that it names. |
-| [scripts-of-the-known-bugs](scripts-of-the-known-bugs.md) | Do the known bugs still show? | None that was staged does. Some scripts have no verdict. | For the commits that it names. |
+| [scripts-of-the-known-bugs](scripts-of-the-known-bugs.md) | Do the known bugs still show? | None does. Four scripts are stopped by new rules, and were adapted. | For the commits that it names. |
 | [second-reading-of-the-sweep-and-the-night](second-reading-of-the-sweep-and-the-night.md) | Do the bounds after `68381c1c` hold, do tests catch errors in them, and does a night bear real feeds? | They hold. Eight of 22 planted errors passed their likeliest tests. Two faults stopped a night, and both are mended. | For the commits that it names. |
 | [last-check-of-0.5](last-check-of-0.5.md) | Do the promises hold where the sweep, groups and teams meet notice, resumed jobs and restores? | Nothing was found in 526 small jobs among 286 faults. It lists the crossings that occurred, and those that did not. | For the commits that it names. |
 | [full-runs-of-ci](full-runs-of-ci.md) | What failed in the full runs of CI, and why? | Three tests, each for its own setting, one fault of the product, a download and a crowded seed. The last run passed. | For the commits that it names. |
