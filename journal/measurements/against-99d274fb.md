@@ -31,3 +31,8 @@ The input is 30M points of `ledger`, with scores, on 30 hosts of one core in ten
 With three lost, the CPU time was 0.82 of what it had been, and the replication was 1.89 to 1.94, where it had been 1.64 to 1.75. We take that to be the price of teams.
 
 **Why so little.** A region of this job has a million points and sparse borders, and the sweep gains on large, dense regions. Over half of such a job is [the search at home](../designs/million-point-regions.md).
+
+## Inputs that once were slow
+
+Eight such inputs each ran once on b63b8344, beside a near twin that behaves. Seven took at most 1.7 times their twin's CPU time. Binary features took 3.1 times, where we allow 3.
+That is no regression: in four alternating runs on a shared machine they took 12.1 to 14.6 CPU seconds, and 13.1 to 15.2 with `99d274fb`. The comparison with other libraries was not run again.
