@@ -9,6 +9,6 @@
 | 6ccbad04 | 1,683, beside other work | The four builds of etcd, so the tests of upgrades did not run | One look-up of the module proxy's name timed out. Go's downloads are now tried again. The four tests passed afterwards. |
 | | | Fault seed 9000000008 | It passed the harness's 800 s [while other clusters shared its cores](../bugs/tests-that-needed-their-neighbours.md#found-on-the-way). |
 | b63b8344 | 1,137 | None | |
-| 0596cd24, with the same code | 999 | The test of a team, in `test_stealing.py` | It took the report's first fault for its own kill. The killed node was among the later searchers, and the three idle ones were scouts, so we infer an earlier fault during the first searches. The report was not kept. The test now looks for the first fault after those. |
+| 0596cd24, with the same code | 999 | The test of a team, in `test_stealing.py` | It took the report's first fault for its own kill. The killed node was among the later searchers, and the three idle ones were scouts, so we infer an earlier fault during the first searches. The report was not kept. The test now judges all that began after those, whatever the faults. |
 
 Alone on the machine, a run peaked at 20,300 threads, of the 32,768 that it allows.

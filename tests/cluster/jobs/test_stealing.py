@@ -108,10 +108,10 @@ def test_a_team_rebuilds_a_lost_region_each_from_the_routed_points(run, failpoin
         (failpoints.folder / "task.index.computed").unlink()
 
     report = run("team", lose_an_owner)
-    # A busy machine may add a fault during the first searches, which rightly have scouts. `measure` follows them all.
+    # The first searches rightly have scouts, and `measure` follows them all. The first fault need not be the kill.
     searched_at = min(span["start"] for span in report["timeline"] if span["task"]["stage"] == "measure")
-    lost_at = min(fault["time"] for fault in report["faults"] if fault["time"] >= searched_at)
-    later = report | {"timeline": [span for span in report["timeline"] if span["start"] >= lost_at]}
+    later = report | {"timeline": [span for span in report["timeline"] if span["start"] >= searched_at]}
+    assert report["faults"]
     assert len({span["node"] for span in later["timeline"] if span["task"]["stage"] == "index"}) == NODES - 1
     assert len(nodes_that_ran(later, "search")) > 1 and not nodes_that_ran(later, "scout-search")
     assert report["kinds"]["home-lists"]["replicated_bytes"] > 0
