@@ -85,6 +85,7 @@ class Stored:
         "91b70f1",
         "91b70f1 from its backup",
         "99d274fb",
+        "ba6d3ef2",
         "6ea3dbd on the user's etcd",
         "6ea3dbd restored",
     ],
@@ -187,6 +188,7 @@ def check_the_results(stored):
         assert pq.read_table(now).sort_by("id").equals(pq.read_table(then).sort_by("id"))
         assert json.loads((now / "_report.json").read_text())["digest"] == job["digest"]
         options = [f"--k={job['options']['k']}", *["--scores"] * bool(job["options"]["scores"])]
+        options += stored.listed.get("without", {}).get(job["id"], [])
         rerun = stored.kestrel("run", job["dataset"], "--job", job["id"], *options)
         assert "had already committed" in rerun.stdout
         stored.kestrel("verify", job["id"])
@@ -209,7 +211,7 @@ def check_that_only_what_was_given_up_is_collected(stored):
 
 def check_that_nothing_is_ingested_twice(stored):
     for _, dataset, path, _, batch, *options in stored.listed["ingests"]:
-        if dataset == "keyed" and batch == "tuesday":
+        if dataset == "keyed" and batch == "tuesday" and "--id-column=payment" not in options:
             refused = stored.kestrel(
                 "ingest", dataset, stored.folder / path, "--id-column=payment", check=False
             )
@@ -233,7 +235,9 @@ def digest_of_run(stored, dataset: str, job: str, *options) -> str:
 
 def check_the_unfinished_jobs(stored):
     rows = stored.rows("angles", "monday", "tuesday")
-    assert digest_of_run(stored, "angles", "running", "--k=3") == digest_of(rows, 3, metric="cosine")
+    without = stored.listed.get("without", {}).get("running", [])  # That is the first row.
+    digest = digest_of(rows[len(without) :], 3, metric="cosine")
+    assert digest_of_run(stored, "angles", "running", "--k=3", *without) == digest
     refused = stored.kestrel("run", "cards", "--job=cancelled", "--k=4", check=False)
     assert refused.returncode == errors.ConflictError.exit_code and "wednesday" in refused.stderr
     rows = stored.rows("cards", "tuesday", "wednesday")
@@ -244,7 +248,8 @@ def check_the_orphan(stored):
     refused = stored.kestrel("run", "named", "--job=early", check=False)
     assert refused.returncode == errors.ConflictError.exit_code
     said = stored.kestrel("orphans", "adopt", "--all").stdout
-    if stored.release != "99d274fb":  # Their restores kept no history, so nothing proves the orphan's place.
+    # The restores of earlier ones kept no history, so nothing proves the orphan's place.
+    if stored.release not in ("99d274fb", "ba6d3ef2"):
         assert "It would follow monday" in said
         stored.kestrel("orphans", "adopt", stored.listed["orphan"])
     assert [batch["name"] for batch in stored.json("batches", "named")] == ["monday", "tuesday", "orphan"]

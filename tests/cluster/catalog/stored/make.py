@@ -26,13 +26,16 @@ OPTIONS = {
     "cards": ["--keep", "card,amount"],
     "angles": ["--metric", "cosine"],
     "named": ["--vector-column", "w,x,y,z"],
-    "keyed": ["--keep", "payment"],  # It only keeps that column, so its rows have no identity.
+    "keyed": ["--keep", "payment"],  # Up to 99d274fb it only kept that column, so its rows have no identity.
 }
 #: By dataset, the `--first-id` of Monday and Tuesday, whose rows have neither ids nor a key. Archives have these from
-#: 99d274fb on, which was the last release to take such rows without a first id.
+#: 99d274fb on. Only that one has `bare`, since no later release takes a table without a first id.
 FIRST_IDS = {"counted": (1000, 1000 + ROWS), "bare": (None, None), "matrix": (None, ROWS)}
+NUMBERED = {name: own for name, own in FIRST_IDS.items() if name != "bare"}
 #: From then on they also have a dataset with a key.
 WITH_KEY = {"payments": ["--id-column", "payment"]}
+#: By job, the rows that it leaves out. Archives have these from ba6d3ef2 on.
+WITHOUT = {"less": ["--without=card=c3", "--without=card=c9"], "running": [f"--without=id={2 * ROWS}"]}
 
 
 class Release:
@@ -57,6 +60,7 @@ class Release:
     def ingest(self, dataset: str, batch: str, first_id: int | None = None) -> None:
         path = write(self.folder, dataset, batch, len(self.ingests))
         options = (OPTIONS | WITH_KEY).get(dataset, []) + [f"--first-id={first_id}"] * (first_id is not None)
+        options += {"keyed": ["--id-column=payment"], "payments": ["--model=v1"]}.get(dataset, [])
         self.ingests.append(command := ["ingest", dataset, path, "--batch", batch, *options])
         self(*command)
 
@@ -110,11 +114,12 @@ def store(kestrel: Release) -> dict:
     for dataset in OPTIONS | WITH_KEY:
         for batch in ("monday", "tuesday"):
             kestrel.ingest(dataset, batch)
-    for dataset, first_ids in FIRST_IDS.items():
+    for dataset, first_ids in NUMBERED.items():
         for batch, first_id in zip(("monday", "tuesday"), first_ids, strict=True):
             kestrel.ingest(dataset, batch, first_id)
     kestrel("run", "cards", "--job=scored", "--k=5", "--scores")
-    for job in ("angles", "named", "keyed", *FIRST_IDS, *WITH_KEY):
+    kestrel("run", "cards", "--job=less", "--k=3", *WITHOUT["less"])
+    for job in ("angles", "named", "keyed", *NUMBERED, *WITH_KEY):
         kestrel("run", job, "--job", job, "--k=3")
     kestrel("run", "named", "--job=deleted", "--k=2")
 
@@ -133,16 +138,15 @@ def store(kestrel: Release) -> dict:
     # A restore leaves its markers, and makes orphans of the batches that came after the backup.
     kestrel("backup", kestrel.folder / "backup")
     kestrel.ingest("named", "orphan")
-    kestrel.ingest("bare", "orphan")
     time.sleep(5)  # For their holders to label them.
     kestrel("down", kestrel.cluster)
     kestrel("restore", kestrel.folder / "backup", "--overwrite")
     kestrel("up", kestrel.cluster)
-    until(lambda: len(kestrel.json("orphans")) == 3)
-    bare_orphan, orphan, of_cancelled_job = kestrel.json("orphans")
+    until(lambda: len(kestrel.json("orphans")) == 2)
+    orphan, of_cancelled_job = kestrel.json("orphans")
     kestrel("orphans", "discard", of_cancelled_job["folder"], "--last-copy")
 
-    jobs = ("scored", "angles", "named", "keyed", *FIRST_IDS, *WITH_KEY)
+    jobs = ("scored", "less", "angles", "named", "keyed", *NUMBERED, *WITH_KEY)
     for job in (*jobs, "deleted"):
         kestrel("export", job, f"exports/{job}")
 
@@ -161,19 +165,19 @@ def store(kestrel: Release) -> dict:
 
     # A job that no coordinator gets to finish.
     (kestrel.folder / "failpoints/commit.before").touch()
-    kestrel("run", "angles", "--job=running", "--k=3", "--detach")
+    kestrel("run", "angles", "--job=running", "--k=3", "--detach", *WITHOUT["running"])
     until(lambda: next(kestrel.folder.glob("failpoints/commit.before.*"), None))
     time.sleep(1)  # For etcd to write its database.
     return {
         "ingests": kestrel.ingests,
         "datasets": kestrel.json("datasets"),
         "batches": {
-            dataset: kestrel.json("batches", dataset) for dataset in (*OPTIONS, *FIRST_IDS, *WITH_KEY)
+            dataset: kestrel.json("batches", dataset) for dataset in (*OPTIONS, *NUMBERED, *WITH_KEY)
         },
         "jobs": kestrel.json("jobs"),
         "outliers": kestrel("outliers", "scored", "--top=5"),
         "orphan": orphan["folder"],
-        "bare_orphan": bare_orphan["folder"],
+        "without": WITHOUT,
         "given_up": [purged, deleted],
     }
 
