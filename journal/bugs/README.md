@@ -298,6 +298,8 @@ The entries go by component. Within each, those that lost data, gave a wrong ans
 
 ## Jobs, the coordinator and the commit
 
+- **Lost data:** [A refused `--afresh` had already deleted a stopped job](refused-afresh-deleted-a-job.md)
+- **Wrong answer:** [A job of some days answered a `run` for all](some-days-answered-for-all.md)
 - **Lost data:** [`--afresh` deleted a result before its successor existed](afresh-deleted-first.md)
 - **Lost data:** [A job committed with two copies after the cluster had begun to ask for three](commit-by-an-old-rule.md)
 - **Lost data:** [`run` exited with 0 over a result that could not be read](run-vouched-by-the-catalog.md)

@@ -198,3 +198,37 @@ def test_an_export_scores_late_points_only_against_the_points_of_its_job(rig, tm
     assert kestrel.score(out, late, points=feeds(0)) == job.score(late)
     with pytest.raises(errors.InputError, match="not those"):
         kestrel.score(out, late, points=feeds(1))
+
+
+@pytest.mark.parametrize("has_result", [False, True])
+@pytest.mark.parametrize("is_stopped", [False, True])
+def test_a_refused_afresh_leaves_the_job_and_its_replacement_as_they_were(rig, has_result, is_stopped):
+    name = f"refused-{has_result:d}{is_stopped:d}"
+    out_of_date(rig, name) if has_result else add(rig, name, "first", 0)
+    held = held_replacement(rig, name)
+    if is_stopped:
+        rig.client.cancel(name)
+    add(rig, name, "later", 500)
+
+    def stored():
+        return [rig.etcd.list(prefix) for prefix in (records.JOBS + name, keys.pin(name))]
+
+    before = stored()
+    try:
+        for pattern, refusal in (("todya", errors.NotFoundError), ("*", errors.InputError)):
+            with pytest.raises(refusal, match="--queries-batch"):
+                rig.client.run(name, name, afresh=True, queries_batch=pattern)
+            assert stored() == before
+    finally:
+        held.unlink()
+    assert len(rig.client.run(name, name, afresh=True, queries_batch="later").to_arrow()) == 100
+
+
+def test_a_job_of_some_days_does_not_answer_for_all(rig):
+    for day in (1, 2):
+        add(rig, "march", f"2026-03-0{day}", 100 * day)
+    first = rig.client.run("march", "march", since="2026-03-02")
+    with pytest.raises(errors.ConflictError, match=r"other days \(since 2026-03-02\)"):
+        rig.client.run("march", "march")
+    assert rig.client.run("march", "march", since="2026-03-02").record == first.record
+    assert len(rig.client.run("march", "march", afresh=True).to_arrow()) == 200

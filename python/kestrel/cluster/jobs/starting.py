@@ -2,11 +2,13 @@
 
 Nothing here deletes a result. One that is out of date, or has lost a file, stays until its `replacement` commits.
 Each step is one transaction that compares the records on which it was decided, and is decided anew if that fails.
+A refusal changes nothing: a job is given up only after every check of what is to take its place has passed.
 """
 
 import time
 from collections.abc import Iterable
 from dataclasses import asdict, dataclass, replace
+from datetime import date
 from typing import Any
 
 from kestrel._native import StoreClient
@@ -89,13 +91,15 @@ class _Attempt:
             if job and job.state == records.COMMITTED:
                 return self._see_to_result(job)
             if job and (live := self._batches_wanted(job)) and not self._can_go_on(job, live):
-                return self._give_up(job)
+                successor = replace(job, options=asdict(request.options))
+                conditions, _ = client.pinning(self._etcd, successor, request.window, self._tries)
+                return self._give_up(job, conditions)
         except (NotFoundError, NotCommittedError, JobFailedError, DataLostError):
             # A commit or a deletion in between takes away the pin, the report or the files that were being read.
             if self._etcd.txn(self._unchanged).succeeded:
                 raise
             return None
-        return client.submit(
+        submitted = client.submit(
             self._etcd,
             request.job_id,
             request.dataset,
@@ -106,54 +110,53 @@ class _Attempt:
             window=request.window,
             without=request.without,
         )
+        # Another client may have taken the id since it was read, for other days.
+        is_checked = submitted.days == request.window.days or (job and job.pinned == submitted.pinned)
+        return submitted if is_checked else None
 
     def _check_same_days(self) -> None:
         request, again = self._request, self._again
         job = again if again and again.is_active else self._job
-        if job and not request.afresh and request.window.days not in (None, job.days):
+        if job and not request.afresh and request.window.days != job.days:
+            ends = zip(("since", "until"), job.days or (), strict=False)
+            days = " ".join(f"{end} {day}" for end, day in ends if day not in (str(date.min), str(date.max)))
             raise ConflictError(
-                f"job {job.id} exists with other days: choose another id, or `kestrel delete {job.id}` first"
+                f"job {job.id} exists with other days ({days or 'all'}): ask for the same days, "
+                f"choose another id, or `kestrel delete {job.id}` first"
             )
 
     def _see_to_result(self, job: Job) -> Job | None:
-        etcd, request, again = self._etcd, self._request, self._again
-        if again and again.replaces != job.folder:
-            return self._give_up(again)
+        etcd, request = self._etcd, self._request
+        again = self._again if self._again and self._again.replaces == job.folder else None
         if live := self._batches_wanted(job):
             report = catalog.committed(etcd, job.id)[1]
             own = self._in_window(zip(report["batches"], report["batch_folders"], strict=True))
             if (own, job.options.get("without")) != (live, request.options.without):
-                if again and not (again.is_afresh and self._can_go_on(again, live)):
-                    return self._give_up(again)
-                return self._go_on_with(again) if again else self._queue(job)
-            client.check_same(job, request.dataset, request.options)
-            if again and again.is_afresh:  # The batches have changed back.
-                return self._give_up(again)
+                if again and again.is_afresh and self._can_go_on(again, live):
+                    return self._go_on_with(again)
+                return self._queue(job)
         elif again and again.is_afresh and again.is_active:
             return self._go_on_with(again)
         client.check_same(job, request.dataset, request.options)
-        return self._see_to_files(job)
+        return self._see_to_files(job, again)
 
-    def _see_to_files(self, job: Job) -> Job | None:
+    def _see_to_files(self, job: Job, again: Job | None) -> Job | None:
         """The job itself if the nodes read its result back, and otherwise its remake."""
-        again = self._again
         completeness.check_job_id(self._etcd, job.id)
         finding = check_folder(self._store, self._etcd, job.folder, ONE_COPY)
         report = catalog.committed(self._etcd, job.id)[1]
         folders = None if finding.verdict is Verdict.YES else self._batches_to_remake(job, report, finding)
         require_kept_columns(self._store, self._etcd, report)
         if folders is None:
-            # A remake that has stopped would keep its batches, and go on showing as failed.
-            return self._give_up(again) if again and not (again.is_afresh or again.is_active) else job
-        if again and (again.is_afresh or not (again.is_active or resumption.is_possible(self._etcd, again))):
-            return self._give_up(again)
-        return self._go_on_with(again) if again else self._queue(job, remakes_from=folders)
+            # `afresh` has found the result up to date. A remake that has stopped would go on showing as failed.
+            stays = again and (not self._request.afresh if again.is_afresh else again.is_active)
+            return self._give_up(self._again) if self._again and not stays else job
+        if again and not again.is_afresh and (again.is_active or resumption.is_possible(self._etcd, again)):
+            return self._go_on_with(again)
+        return self._queue(job, remakes_from=folders)
 
     def _batches_wanted(self, job: Job) -> set[str]:
-        """The folders that the job must have in its window. Empty if it is to keep those that it has.
-
-        It raises if no new job could run, so that nothing is given up in vain.
-        """
+        """The folders that the job must have in its window. Empty if it is to keep those that it has."""
         request = self._request
         if not request.afresh or job.dataset != request.dataset:
             return set()
@@ -233,6 +236,8 @@ class _Attempt:
             without=request.without,
         )
         conditions, pin = client.pinning(self._etcd, again, remakes_from or request.window, self._tries)
+        if self._again:
+            return self._give_up(self._again, conditions)
         return self._write([*client.queue_writes(self._etcd, again, after=None), *pin], conditions)
 
     def _go_on_with(self, again: Job) -> Job | None:
@@ -242,8 +247,9 @@ class _Attempt:
             return self._write(resumption.requeued(self._etcd, wanted)[1])
         return again if wanted == again else self._write([wanted.put()])
 
-    def _give_up(self, uncommitted: Job) -> Job | None:
-        self._write(client.deletion(uncommitted))
+    def _give_up(self, uncommitted: Job, conditions: Iterable[Clause] = ()) -> Job | None:
+        """`conditions` are those of its successor, which needs a transaction of its own: a pin counts from its creation."""
+        self._write(client.deletion(uncommitted), conditions)
         return None
 
     def _write(self, writes: list[Clause], conditions: Iterable[Clause] = ()) -> Job | None:
