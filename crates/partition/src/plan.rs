@@ -20,6 +20,8 @@ pub struct Plan {
     pub cuts: Vec<Cut>,
     /// The regions that agree on no rule with any other, ascending. Only queries cross their borders.
     pub without_support: Vec<u32>,
+    /// How many parts each region deals queries to. Empty in a job without queries.
+    pub query_parts: Vec<u32>,
 }
 
 /// A node of the tree, which splits its share of space among its children.

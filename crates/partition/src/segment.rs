@@ -101,7 +101,14 @@ mod tests {
     use super::*;
 
     fn plan(cuts: Vec<Cut>) -> Plan {
-        Plan { nodes: Vec::new(), cell_regions: vec![0, 1], regions: 2, cuts, without_support: Vec::new() }
+        Plan {
+            nodes: Vec::new(),
+            cell_regions: vec![0, 1],
+            regions: 2,
+            cuts,
+            without_support: Vec::new(),
+            query_parts: Vec::new(),
+        }
     }
 
     fn distance(a: &[f32], b: &[f32]) -> f64 {

@@ -26,7 +26,7 @@ pub struct RemoteQuery {
 }
 
 /// Covers the gap between the contract's distance and the true one (under 2⁻⁴⁰), and square roots.
-const CONTRACT_SLACK: f64 = 1e-9;
+pub(crate) const CONTRACT_SLACK: f64 = 1e-9;
 
 impl Plan {
     /// Every region but `home` that may hold a point whose contract distance

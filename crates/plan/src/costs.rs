@@ -11,7 +11,7 @@ use kestrel_task::{Exchange, JobSpec};
 use crate::tuning::descent::COUNTED_FACES;
 use crate::tuning::prices::*;
 use crate::tuning::{
-    CUT_REMOTE_QUERIES, PAIR_BYTES, SKETCH_BYTES_PER_NEIGHBOUR, TASK_MEMORY_SHARE, TIE_BYTES,
+    CUT_REMOTE_QUERIES, PAIR_BYTES, SKETCH_BYTES_PER_NEIGHBOUR, TASK_MEMORY_SHARE, TIE_BYTES, queries,
 };
 
 /// What some points ask of other regions, counted as if every ball were followed in full. The exchange sends about
@@ -93,11 +93,20 @@ pub fn task_memory(spec: &JobSpec) -> f64 {
     TASK_MEMORY_SHARE * spec.worker_memory_bytes as f64
 }
 
+/// The memory of a point that has no list, in an index that is being built or searched.
+pub fn indexed_point_bytes(spec: &JobSpec) -> f64 {
+    3.0 * point_bytes(spec) + queries::INDEX_BYTES_PER_POINT
+}
+
 /// The peak memory of a segment's tasks for each of its points. `journal/designs/memory.md` holds it against each stage.
 ///
 /// The first sum is the index with its tables, what a receiver has in hand or what other regions have found, and one part's
-/// lists. The second is the search of other segments, if nearly all of a part's neighbours lie there.
+/// lists. The second is the search of other segments, if nearly all of a part's neighbours lie there. With queries, it is
+/// the index and the room that it must leave for them.
 pub fn memory_per_point(spec: &JobSpec, segments: u32, parts: u32) -> f64 {
+    if spec.queries.is_some() {
+        return indexed_point_bytes(spec) / queries::INDEX_MEMORY_SHARE;
+    }
     let (point, k, parts) = (point_bytes(spec), spec.list_length() as f64, f64::from(parts));
     let across_segments = if segments > 1 { 2.1 * point + (point + 40.0 * k) / parts } else { 0.0 };
     (3.0 * point + k * (4.0 + 12.0 / parts)).max(across_segments)
@@ -122,11 +131,16 @@ pub fn route_seconds(spec: &JobSpec) -> f64 {
     ROUTE_SECONDS_PER_POINT * width(spec)
 }
 
-/// Unpacking and indexing one point, and ranking and storing its list.
+/// Unpacking and indexing one point, and its share of the lists.
 pub fn home_seconds(spec: &JobSpec) -> f64 {
+    let lists = (spec.result_rows() as f64 / spec.points.max(1) as f64).min(1.0);
+    HOME_SECONDS_PER_POINT * width(spec) + lists * list_seconds(spec)
+}
+
+/// Ranking and storing one list.
+pub fn list_seconds(spec: &JobSpec) -> f64 {
     let k = spec.list_length() as f64;
-    HOME_SECONDS_PER_POINT * width(spec)
-        + k * (HOME_SECONDS_PER_NEIGHBOUR + HOME_SECONDS_PER_NEIGHBOUR_PAIR * k)
+    k * (HOME_SECONDS_PER_NEIGHBOUR + HOME_SECONDS_PER_NEIGHBOUR_PAIR * k)
 }
 
 /// One point's search, given its candidates: the points within [`crate::tuning::SEARCHED_RADII`] of it.
@@ -149,6 +163,6 @@ pub fn cut_remote_queries(reach: f64, parts: f64) -> f64 {
 /// What a region costs however small it is, chiefly its fetches from every node.
 pub fn region_seconds(spec: &JobSpec) -> f64 {
     TASK_SECONDS
-        + FETCH_SECONDS * f64::from(spec.workers.min(spec.shards))
-        + BLOCK_SECONDS * f64::from(spec.shards)
+        + FETCH_SECONDS * f64::from(spec.workers.min(spec.point_shards()))
+        + BLOCK_SECONDS * f64::from(spec.point_shards())
 }

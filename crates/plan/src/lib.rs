@@ -25,7 +25,6 @@ use kestrel_task::{Files, JobSpec, Result, Stage, TaskId, TaskOutput};
 
 use choose::{early, planner};
 pub use costs::width;
-pub use estimate::density::Lists;
 pub use estimate::survey::{can_plan_within, sample_rows_max};
 use estimate::{density, probes, survey};
 pub use sizes::receiving_parts;
@@ -45,11 +44,6 @@ pub fn effective_cores(spec: &JobSpec) -> f64 {
 
 /// Runs one task of round 0.
 pub fn run(task: TaskId, spec: &JobSpec, files: &dyn Files) -> Result<TaskOutput> {
-    run_for(Lists::OfPoints, task, spec, files)
-}
-
-/// The same for points that may only be searched, and get no lists of their own.
-pub fn run_for(lists: Lists, task: TaskId, spec: &JobSpec, files: &dyn Files) -> Result<TaskOutput> {
     let mut output = TaskOutput::default();
     match task.stage {
         Stage::Sample => survey::sample(task.index, spec, files)?,
@@ -59,16 +53,16 @@ pub fn run_for(lists: Lists, task: TaskId, spec: &JobSpec, files: &dyn Files) ->
         Stage::Draft => {
             let survey = survey::Survey::read(spec, files)?;
             let nothing = probes::Scanned::nothing(&survey);
-            early::write(spec, &density::DensityModel::new(spec, lists, survey, nothing), files)?;
+            early::write(spec, &density::DensityModel::new(spec, survey, nothing), files)?;
         }
         Stage::Scan => probes::scan(task.index, spec, files)?,
         Stage::Plan => {
             let survey = survey::Survey::read(spec, files)?;
-            let scanned = probes::Scanned::read(&survey, files)?;
-            let density = density::DensityModel::new(spec, lists, survey, scanned);
+            let scanned = probes::Scanned::read(spec, &survey, files)?;
+            let density = density::DensityModel::new(spec, survey, scanned);
             let early = early::read(&density, files)?;
             let (plan, summary) = planner::choose(spec, &density, early.as_ref(), &|| files.cancelled())?;
-            plan.write(summary.chosen.layout, files)?;
+            plan.write(summary.chosen.layout, density.scanned.knots, files)?;
             output.plan = Some(summary);
         }
         stage => panic!("{stage:?} is not a stage of round 0"),

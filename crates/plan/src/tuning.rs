@@ -309,6 +309,54 @@ pub mod strata {
     pub const CONTRAST_RANKS: [usize; 2] = [4, 16];
 }
 
+/// The parts and the memory of a job of queries (`journal/designs/plans-for-queries.md`).
+pub mod queries {
+    /// The fewest probes that are drawn from the queries, where there are so many and their lists fit.
+    pub const PROBES_MIN: usize = 1024;
+    /// Queries of a kind that no probe is of are taken to be as many as this many probes stand for. There are more in one
+    /// job of 400.
+    pub const UNSEEN_PROBES: f64 = 6.0;
+    /// The share of a task's memory that a region's index may fill. The rest is for its queries.
+    pub const INDEX_MEMORY_SHARE: f64 = 0.75;
+    /// The bytes of an index for each point, beside three copies of the point. They count only with few dimensions.
+    pub const INDEX_BYTES_PER_POINT: f64 = 16.0;
+    /// A task holds each of its own queries about this many times: as read, as searched, and as sent on.
+    pub const QUERY_COPIES: f64 = 4.0;
+    /// And this many bytes for each of their neighbours: in the search's lists, and in those that are kept.
+    pub const LIST_BYTES_PER_NEIGHBOUR: f64 = 48.0;
+    /// A task holds the messages that it is sent this many times: as they came, decoded, and sorted or searched.
+    pub const MESSAGE_COPIES: f64 = 3.0;
+    /// A part may always take this many bytes. A job that insists on too little memory is left with none for its tasks.
+    pub const PART_BYTES_MIN: f64 = 1e6;
+    /// A region is cut into parts for helpers if it has this many times a worker's share of the work. Chosen.
+    pub const BUSY_REGION_SHARES: f64 = 1.5;
+    /// No such part is forecast to take fewer seconds than this. Chosen.
+    pub const PART_SECONDS_MIN: f64 = 0.25;
+}
+
+/// The search for knots of queries (`journal/designs/knots.md`).
+pub mod knots {
+    /// The most knots. For each, `scan` measures every point once more.
+    pub const COUNT_MAX: usize = 16;
+    /// The share of a task's memory that all shards' offers to them may fill.
+    pub const MEMORY_SHARE: f64 = 0.05;
+    /// The points that a knot holds, at least. A hundred answer the generator's bot, and a thousand one that is ten times as wide.
+    pub const POINTS_MIN: usize = 1024;
+    /// And at least so many for each of k.
+    pub const POINTS_PER_NEIGHBOUR: usize = 8;
+    /// A shard offers at least twice k points, and so many more.
+    pub const SPARE_POINTS: usize = 64;
+    /// A knot's queries lie within one of these shares of their distance from the points. The narrow ones are found
+    /// first, so that two bots near each other get a centre each.
+    pub const WIDTHS: [f64; 2] = [1.0 / 32.0, 1.0 / 4.0];
+    /// The fewest probes that make a knot.
+    pub const PROBES_MIN: usize = 3;
+    /// The probes that are tried as a knot's first member, for each width.
+    pub const SEEDS_MAX: usize = 512;
+    /// If all the sampled points near a probe are equal, the next is taken to be this many times as far.
+    pub const GAP_BEHIND_COPIES: f64 = 32.0;
+}
+
 /// The search for clusters with empty space between them. A row is *snug* if it is much nearer to its seed than to the next.
 pub mod gaps {
     /// The most clusters that one diagram parts.
@@ -510,6 +558,12 @@ pub mod prices {
 
     // Read from reports, or timed, by hand.
 
+    /// Seconds to read a query, start its search, and find the regions that its ball touches.
+    pub const QUERY_SECONDS: f64 = 8e-6;
+    /// Seconds to send it to one of those, and to start the search there.
+    pub const VISIT_SECONDS: f64 = 3e-6;
+    /// That search has a limit from the start, and takes this share of one at home.
+    pub const VISIT_SEARCH_SHARE: f64 = 0.25;
     /// Bytes that regions keep on disk at one time for each remote query.
     pub const STATE_BYTES_PER_REMOTE_QUERY: f64 = 65.0;
     /// Bytes on disk for each pair with another region or segment.

@@ -288,7 +288,14 @@ fn halved_ball(centre: &[f32], radius: f64) -> Plan {
         Node { splitter: Splitter::Sphere(sphere), children: vec![Child::Node(1), Child::Cell(0)] },
         Node { splitter: Splitter::Diagram(halves), children: vec![Child::Cell(1), Child::Cell(2)] },
     ];
-    Plan { nodes, cell_regions: vec![0, 1, 2], regions: 3, cuts: Vec::new(), without_support: Vec::new() }
+    Plan {
+        nodes,
+        cell_regions: vec![0, 1, 2],
+        regions: 3,
+        cuts: Vec::new(),
+        without_support: Vec::new(),
+        query_parts: Vec::new(),
+    }
 }
 
 #[test]

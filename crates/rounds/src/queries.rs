@@ -1,92 +1,90 @@
 //! A job whose rows are *queries* from a second input. The points are planned and routed as in any job, and then stay where they are.
 //!
 //! ```text
-//! route         a shard of queries sends each to the region that it falls in
+//! route         a shard of queries answers those that lie in knots, and sends each other to the region that it falls in
 //! query-index   a region indexes its points
 //! query-home    it finds each query's nearest points, and sends the query to every region that their ball touches
 //! query-remote  those reply with their points inside that ball
 //! query-merge   the home region keeps the first k of them all
 //! ```
 //!
-//! A region's queries are dealt to its parts, so that a task's memory does not grow with their number.
+//! A region's queries are dealt to its parts, as many as the plan gave it, and so are those that visit it. What a task sends
+//! can be many times what it holds, so it stores each block as soon as it has made it.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::sync::{Arc, OnceLock};
 
-use kestrel_partition::{Plan, Walk, read_layout};
+use kestrel_partition::{Answered, Knots, Plan, Walk, read_knots, read_layout};
+use kestrel_search::simd::set_bits;
 use kestrel_search::{Index, Lists, Points};
 use kestrel_tables::{Reason, Score, ScoreNotes};
 use kestrel_task::messages::{
     QUERIES, QUERY_ANSWERS, QUERY_IDS, QUERY_LISTS, Queries, QueryIds, QueryLists, REMOTE_QUERIES,
     RemoteQueries,
 };
-use kestrel_task::{JobSpec, Kind, QuerySet, Result, Scoring, TaskError, TaskId, TaskOutput};
+use kestrel_task::{Kind, Result, Scoring, TaskError, TaskOutput};
 use rayon::prelude::*;
 use rustc_hash::FxHashMap;
 
 use crate::home::build_index;
 use crate::region::Segment;
-use crate::rows::{Group, group_rows, write_groups};
-use crate::{Context, as_planned, ids};
+use crate::rows::{Group, GroupWriter, group_rows};
+use crate::{Context, ids};
 
-/// The planner prices a list for every point, which here has none. A small k keeps that from deciding the regions' size.
-const PLANNED_K_MAX: usize = 20;
-/// A task holds each of its queries about this many times: as read, as searched, and as sent on.
-const QUERY_COPIES: u64 = 4;
-/// And this many bytes for each neighbour: in the search's lists, and in those that are kept or sent.
-const NEIGHBOUR_BYTES: u64 = 48;
-/// The share of a worker's memory that a task's queries may take, even if all of them fall in one region.
-const MEMORY_DIVISOR: u64 = 4;
-/// But they may always take this much. A job that insists on too little memory is left with none for its tasks.
-const PART_BYTES_MIN: u64 = 1 << 20;
-
-/// The job as the planner is told of it.
-pub fn points_alone(spec: &JobSpec, queries: QuerySet) -> JobSpec {
-    let bytes = queries.rows
-        * (QUERY_COPIES * (8 + 4 * spec.dim as u64) + NEIGHBOUR_BYTES * spec.list_length() as u64);
-    let parts_to_fit = bytes.div_ceil((spec.worker_memory_bytes / MEMORY_DIVISOR).max(PART_BYTES_MIN));
-    // Few points make few regions, and then only parts can give every worker a share of many queries.
-    let parts_to_share = queries.rows.div_ceil(spec.points).min(spec.workers.into());
-    JobSpec {
-        k: spec.k.min(PLANNED_K_MAX),
-        shards: queries.first_shard,
-        queries: None,
-        segments: Some(1),
-        parts: spec.parts.or(Some(parts_to_fit.max(parts_to_share).max(1) as u32)),
-        scores: None,
-        ..spec.clone()
-    }
-}
-
-/// A task of round 0, which sees only the points.
-pub fn plan(task: TaskId, context: Context) -> Result<TaskOutput> {
-    let Context { spec, files, .. } = context;
-    if spec.holds_queries(task.index) {
-        return Ok(TaskOutput::default());
-    }
-    let lists = kestrel_plan::Lists::OfQueries { k: spec.k, rows: spec.result_rows() };
-    kestrel_plan::run_for(lists, task, &as_planned(spec), files)
-}
+/// A task searches for as many visiting queries at a time as take about this many bytes, with their lists and answers.
+const WAVE_BYTES: usize = 8 << 20;
+/// The queries whose visits to one region are noted in one word.
+const WORD_ROWS: usize = u32::BITS as usize;
 
 /// The `Route` stage, for a shard of queries.
 pub fn route(context: Context) -> Result<TaskOutput> {
-    let (plan, parts, queries) =
-        (Plan::read(context.files)?, read_layout(context.files)?.parts, context.files.shard()?);
+    let (plan, parts, mut queries) =
+        (Plan::read_for_queries(context.files)?, read_layout(context.files)?.parts, context.files.shard()?);
     let (mut buckets, mut tasks) = (BTreeMap::<u32, Vec<u64>>::new(), BTreeMap::<u32, Vec<u32>>::new());
-    for ((row, &id), cell) in (0..).zip(&queries.ids).zip(plan.assign(&queries)) {
+    for &id in &queries.ids {
         let bucket =
             xxhash_rust::xxh3::xxh3_64(&id.to_le_bytes()) % u64::from(context.spec.query_id_buckets());
         buckets.entry(bucket as u32).or_default().push(id);
-        tasks.entry(plan.region_of(cell) * parts + (row + context.index) % parts).or_default().push(row);
     }
     QUERY_IDS.write(context.files, buckets.into_iter().map(|(bucket, ids)| (bucket, QueryIds(ids))))?;
+    context.spec.id_flip().apply(&mut queries.ids);
+    let output = answer_knots(context, &mut queries)?;
+
+    // Each region's parts take turns, whatever the order of the rows.
+    let mut turns = vec![context.index; plan.regions() as usize];
+    for (row, cell) in (0..).zip(plan.assign(&queries)) {
+        let region = plan.region_of(cell) as usize;
+        turns[region] += 1;
+        tasks.entry(region as u32 * parts + turns[region] % plan.query_parts[region]).or_default().push(row);
+    }
     let block = |(task, rows): (u32, Vec<u32>)| {
-        let Points { mut ids, coords, .. } = queries.select(&rows);
-        context.spec.id_flip().apply(&mut ids);
+        let Points { ids, coords, .. } = queries.select(&rows);
         (task, Queries { ids, coords })
     };
     QUERIES.write(context.files, tasks.into_iter().map(block))?;
-    Ok(TaskOutput { copies: queries.len() as u64, ..TaskOutput::default() })
+    Ok(TaskOutput { copies: queries.len() as u64, ..output })
+}
+
+/// Stores the rows of the queries that the plan's knots can answer, and leaves only the others in `queries`.
+fn answer_knots(context: Context, queries: &mut Points) -> Result<TaskOutput> {
+    let k = context.spec.list_length();
+    let Some(knots) = Knots::new(&read_knots(context.files)?, k) else { return Ok(TaskOutput::default()) };
+    let (mut result, mut is_routed) = (QueryRows::new(context, Kind::RepeatRows), vec![true; queries.len()]);
+    for (first, coords) in
+        (0..).step_by(group_rows(k)).zip(queries.coords.chunks(group_rows(k) * queries.dim))
+    {
+        let Answered { rows, lists } = context.search(|stop| knots.answer(coords, k, stop))?;
+        rows.iter().for_each(|&(row, _)| is_routed[first + row] = false);
+        result.write(knots.ids(), &rows, |rows, group| {
+            for &(row, list) in rows {
+                group.push_list(queries.ids[first + row], k, lists.row(list).0, lists.row(list).1);
+            }
+        })?;
+    }
+    *queries =
+        queries.select(&Vec::from_iter((0..queries.len() as u32).filter(|&row| is_routed[row as usize])));
+    result.finish()
 }
 
 /// The `CheckQueryIds` stage.
@@ -97,8 +95,11 @@ pub fn check_ids(context: Context) -> Result<TaskOutput> {
 
 /// The `QueryHome` stage. With one region it also stores the rows, and if that has one part, builds its index too.
 pub fn home(context: Context) -> Result<TaskOutput> {
-    let (plan, parts, k) =
-        (Plan::read(context.files)?, read_layout(context.files)?.parts, context.spec.list_length());
+    let (plan, parts, k) = (
+        Plan::read_for_queries(context.files)?,
+        read_layout(context.files)?.parts,
+        context.spec.list_length(),
+    );
     let index = match (plan.regions(), parts) {
         (1, 1) => Arc::new(build_index(context)?.ok_or_else(|| QUERIES.malformed())?),
         _ => Segment::of_part(context)?.0.index()?,
@@ -118,39 +119,69 @@ pub fn home(context: Context) -> Result<TaskOutput> {
         });
     }
 
-    let (region, part) = (context.index / parts, context.index % parts);
     let limit = |row: usize| lists.row(row).1.get(k - 1).copied().unwrap_or(f64::INFINITY);
-    let touched = |walk: &mut Walk, row: usize| {
-        let regions = walk.reach(queries.vector(row), limit(row).sqrt(), &(region..region + 1));
-        Vec::from_iter(regions.iter().map(|&(other, _)| (other, row)))
+    let (own, regions) = (context.index / parts, plan.regions() as usize);
+    let mut visits = vec![0u32; queries.len().div_ceil(WORD_ROWS) * regions];
+    let note = |walk: &mut Walk, (at, words): (usize, &mut [u32])| {
+        for row in (at * WORD_ROWS..queries.len()).take(WORD_ROWS) {
+            for &(region, _) in walk.reach(queries.vector(row), limit(row).sqrt(), &(own..own + 1)) {
+                words[region as usize] |= 1 << (row % WORD_ROWS);
+            }
+        }
     };
-    let rows = (0..queries.len()).into_par_iter().with_min_len(256);
-    let remote_queries: Vec<_> =
-        rows.map_init(|| Walk::new(&plan, queries.dim), touched).flatten_iter().collect();
-    let mut blocks = BTreeMap::<u32, RemoteQueries>::new();
-    for &(other, row) in &remote_queries {
-        let block = blocks.entry(other * parts + part).or_default();
-        block.places.push(row as u64);
-        block.limits.push(limit(row));
-        block.coords.extend_from_slice(queries.vector(row));
-    }
-    REMOTE_QUERIES.write(context.files, blocks)?;
+    let runs = visits.par_chunks_mut(regions).enumerate().with_min_len(8);
+    runs.for_each_init(|| Walk::new(&plan, queries.dim), note);
+
+    let blocks_for = |region: usize| {
+        let mut blocks = Vec::from_iter((0..plan.query_parts[region]).map(|_| RemoteQueries::default()));
+        let words = (0..).step_by(WORD_ROWS).zip(visits.iter().skip(region).step_by(regions));
+        let rows = words.flat_map(|(first, &word)| set_bits(word).map(move |bit| first + bit));
+        for (turn, row) in (own as usize + (context.index % parts) as usize..).zip(rows) {
+            let block = &mut blocks[turn % plan.query_parts[region] as usize];
+            block.places.push(row as u64);
+            block.limits.push(limit(row));
+            block.coords.extend_from_slice(queries.vector(row));
+        }
+        (region as u32 * parts..).zip(blocks).filter(|(_, block)| !block.places.is_empty()).map(Ok)
+    };
+    REMOTE_QUERIES.write_each(context.files, (0..regions).flat_map(blocks_for))?;
     QUERY_LISTS
         .write(context.files, [(0, named(&index, &lists, queries.ids.iter().copied().enumerate()))])?;
-    Ok(TaskOutput { copies: remote_queries.len() as u64, ..TaskOutput::default() })
+    Ok(TaskOutput {
+        copies: visits.iter().map(|word| u64::from(word.count_ones())).sum(),
+        ..TaskOutput::default()
+    })
 }
 
 /// The `QueryRemote` stage.
 pub fn remote(context: Context) -> Result<TaskOutput> {
-    let (index, blocks) =
-        (Segment::of_part(context)?.0.index()?, REMOTE_QUERIES.read(context.files, context.index)?);
-    let answer = |(sender, block): (u32, RemoteQueries)| {
-        let lists = search(context, &index, &block.coords, &block.limits)?;
-        let found = block.places.into_iter().enumerate().filter(|&(row, _)| lists.lengths[row] > 0);
-        Ok((sender, named(&index, &lists, found)))
+    let index = Segment::of_part(context)?.0.index()?;
+    let mut blocks = REMOTE_QUERIES.read(context.files, context.index)?.into_iter();
+    let wave_rows = WAVE_BYTES / (4 * context.spec.dim + 32 * context.spec.list_length());
+    let next_wave = || {
+        let (mut wave, mut senders) = (RemoteQueries::default(), Vec::new());
+        while wave.places.len() <= wave_rows
+            && let Some((sender, block)) = blocks.next()
+        {
+            senders.push((sender, wave.places.len()..wave.places.len() + block.places.len()));
+            wave.places.extend(block.places);
+            wave.limits.extend(block.limits);
+            wave.coords.extend(block.coords);
+        }
+        (!senders.is_empty()).then_some((wave, senders))
     };
-    let answers: Vec<_> = blocks.into_par_iter().map(answer).collect::<Result<_>>()?;
-    QUERY_ANSWERS.write(context.files, answers.into_iter().filter(|(_, lists)| !lists.queries.is_empty()))?;
+    let answer = |(wave, senders): (RemoteQueries, Vec<(u32, Range<usize>)>)| {
+        let lists = match search(context, &index, &wave.coords, &wave.limits) {
+            Ok(lists) => lists,
+            Err(error) => return vec![Err(error)],
+        };
+        let reply = |(sender, rows): (u32, Range<usize>)| {
+            let found = rows.filter(|&row| lists.lengths[row] > 0).map(|row| (row, wave.places[row]));
+            (sender, named(&index, &lists, found))
+        };
+        senders.into_par_iter().map(reply).filter(|(_, lists)| !lists.queries.is_empty()).map(Ok).collect()
+    };
+    QUERY_ANSWERS.write_each(context.files, std::iter::from_fn(next_wave).flat_map(answer))?;
     Ok(TaskOutput::default())
 }
 
@@ -189,36 +220,77 @@ pub fn merge(context: Context) -> Result<TaskOutput> {
     })
 }
 
-/// Stores the rows that `fill` makes of `queries`, a group at a time. If the job has scores, each is its row's k-distance.
+/// Stores the rows that `fill` makes of `queries` as this task's one result file.
 fn store<T: Sync>(
     context: Context,
     dictionary: &[u64],
     queries: &[T],
     fill: impl Fn(&[T], &mut Group) + Sync,
 ) -> Result<TaskOutput> {
-    assert!(matches!(context.spec.scores, None | Some(Scoring::KDistance)), "queries have no other score");
-    let (k, has_scores) = (context.spec.list_length(), context.spec.scores.is_some());
-    let groups =
-        Vec::from_iter(queries.chunks(group_rows(k)).map(|some| (some, OnceLock::<Vec<Score>>::new())));
-    let make = |(some, scores): &(&[T], OnceLock<Vec<Score>>)| {
-        let mut group = Group::with_capacity(some.len(), k, context.spec.metric);
-        fill(some, &mut group);
-        let score = |list: &[f32]| Score { value: list[k - 1].min(f32::MAX), reason: Reason::Far };
-        if has_scores {
-            scores.get_or_init(|| group.distances.chunks(k).map(score).collect());
-        }
-        group
-    };
-    let output = write_groups(context, Kind::FinishRows, dictionary, &groups, make)?;
-    if has_scores && !groups.is_empty() && context.files.wants(Kind::FinishScores) {
-        // If only the scores were lost, no group has been made yet.
-        groups.par_iter().filter(|group| group.1.get().is_none()).for_each(|group| drop(make(group)));
-        let scores = Vec::from_iter(groups.iter().map(|group| &group.1.get().expect("it was made")[..]));
-        let notes = ScoreNotes { members: Some(&[]), ranks: None };
-        kestrel_tables::write_scores(context.files.create(Kind::FinishScores)?, &scores, notes)
-            .map_err(|error| TaskError::Storage(error.to_string()))?;
+    let mut result = QueryRows::new(context, Kind::FinishRows);
+    result.write(dictionary, queries, fill)?;
+    result.finish()
+}
+
+/// A file of queries' rows. If the job has scores, each is its row's k-distance.
+struct QueryRows<'a> {
+    context: Context<'a>,
+    writer: GroupWriter<'a>,
+    /// The kind of the file of scores, if that is wanted, and those of each group so far.
+    scores_kind: Option<Kind>,
+    scores: Vec<Vec<Score>>,
+}
+
+impl<'a> QueryRows<'a> {
+    fn new(context: Context<'a>, kind: Kind) -> Self {
+        assert!(
+            matches!(context.spec.scores, None | Some(Scoring::KDistance)),
+            "queries have no other score"
+        );
+        let scores_kind = context.spec.scores.and(kind.scores()).filter(|&kind| context.files.wants(kind));
+        Self { context, writer: GroupWriter::new(context, kind), scores_kind, scores: Vec::new() }
     }
-    Ok(output)
+
+    /// Appends the rows that `fill` makes of `queries`, a group at a time.
+    fn write<T: Sync>(
+        &mut self,
+        dictionary: &[u64],
+        queries: &[T],
+        fill: impl Fn(&[T], &mut Group) + Sync,
+    ) -> Result<()> {
+        let (spec, k, has_scores) =
+            (self.context.spec, self.context.spec.list_length(), self.scores_kind.is_some());
+        let groups =
+            Vec::from_iter(queries.chunks(group_rows(k)).map(|some| (some, OnceLock::<Vec<Score>>::new())));
+        let make = |(some, scores): &(&[T], OnceLock<Vec<Score>>)| {
+            let mut group = Group::with_capacity(some.len(), k, spec.metric);
+            fill(some, &mut group);
+            let score = |list: &[f32]| Score { value: list[k - 1].min(f32::MAX), reason: Reason::Far };
+            if has_scores {
+                scores.get_or_init(|| group.distances.chunks(k).map(score).collect());
+            }
+            group
+        };
+        self.writer.write(dictionary, &groups, make)?;
+        // If only the scores were lost, no group has been made yet.
+        groups
+            .par_iter()
+            .filter(|group| has_scores && group.1.get().is_none())
+            .for_each(|group| drop(make(group)));
+        self.scores.extend(groups.into_iter().filter_map(|group| group.1.into_inner()));
+        Ok(())
+    }
+
+    fn finish(self) -> Result<TaskOutput> {
+        let output = self.writer.finish()?;
+        if let Some(kind) = self.scores_kind.filter(|_| !self.scores.is_empty()) {
+            let scores = Vec::from_iter(self.scores.iter().map(Vec::as_slice));
+            let notes = ScoreNotes { members: Some(&[]), ranks: None };
+            kestrel_tables::write_scores(self.context.files.create(kind)?, &scores, notes)
+                .map_err(|error| TaskError::Storage(error.to_string()))?;
+        }
+        Ok(output)
+    }
 }
 
 fn search(context: Context, index: &Index, queries: &[f32], limits: &[f64]) -> Result<Lists> {

@@ -148,13 +148,24 @@ impl Folder {
 
     /// Takes one batch or more, of one schema, keys ascending.
     pub fn seal_sections(&self, name: &Name, sections: &[(u32, RecordBatch)]) -> Result<Sealed> {
-        let schema = sections.first().map(|(_, batch)| batch.schema_ref());
-        let schema = schema.filter(|&schema| sections.iter().all(|(_, batch)| batch.schema_ref() == schema));
-        let schema =
-            schema.ok_or_else(|| ErrorKind::Invalid.because("a file needs batches of one schema"))?;
-        let mut draft = Draft::create(self, name, &encode_schema(schema))?;
+        self.seal_each(name, sections.iter().cloned())
+    }
+
+    /// The same for batches that are made one at a time, of which it holds only the last.
+    pub fn seal_each(
+        &self,
+        name: &Name,
+        sections: impl Iterator<Item = (u32, RecordBatch)>,
+    ) -> Result<Sealed> {
+        let invalid = || ErrorKind::Invalid.because("a file needs batches of one schema");
+        let mut sections = sections.peekable();
+        let schema = sections.peek().ok_or_else(invalid)?.1.schema();
+        let mut draft = Draft::create(self, name, &encode_schema(&schema))?;
         for (key, batch) in sections {
-            draft.append(&Frame::of_batch(*key, batch)?)?;
+            if *batch.schema_ref() != schema {
+                return Err(invalid());
+            }
+            draft.append(&Frame::of_batch(key, &batch)?)?;
         }
         draft.seal()
     }

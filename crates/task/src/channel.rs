@@ -30,12 +30,25 @@ impl<T: Serialize + DeserializeOwned + Send> Channel<T> {
 
     /// Writes this task's whole file. Keys must strictly ascend. With no blocks there is no file.
     pub fn write(&self, files: &dyn Files, blocks: impl IntoIterator<Item = (u32, T)>) -> Result<()> {
-        let batches = blocks.into_iter().flat_map(|(key, message)| {
-            let size = postcard::experimental::serialized_size(&message).expect("messages are plain data");
-            let bytes = postcard::to_extend(&message, Vec::with_capacity(size)).expect("a vector can grow");
-            block_batches(bytes).map(move |batch| (key, batch))
-        });
-        files.write(self.kind, batches.collect())
+        files.write(self.kind, blocks.into_iter().flat_map(Self::encode).collect())
+    }
+
+    /// The same for a file that may be larger than the task's memory. It stops at the first block that cannot be made.
+    pub fn write_each(
+        &self,
+        files: &dyn Files,
+        blocks: impl Iterator<Item = Result<(u32, T)>>,
+    ) -> Result<()> {
+        let mut outcome = Ok(());
+        let made = blocks.map_while(|block| block.map_err(|error| outcome = Err(error)).ok());
+        files.write_each(self.kind, &mut made.fuse().flat_map(Self::encode))?;
+        outcome
+    }
+
+    fn encode((key, message): (u32, T)) -> impl Iterator<Item = (u32, RecordBatch)> {
+        let size = postcard::experimental::serialized_size(&message).expect("messages are plain data");
+        let bytes = postcard::to_extend(&message, Vec::with_capacity(size)).expect("a vector can grow");
+        block_batches(bytes).map(move |batch| (key, batch))
     }
 
     /// The blocks under `key` in this task's inputs, each with the index of the task that wrote it, ascending.

@@ -86,6 +86,11 @@ pub trait Files: Sync {
     /// With no batches, there is no file.
     fn write(&self, kind: Kind, sections: Vec<(u32, RecordBatch)>) -> Result<()>;
 
+    /// The same for a file that may be larger than the task's memory. Each batch is stored before the next is made.
+    fn write_each(&self, kind: Kind, sections: &mut dyn Iterator<Item = (u32, RecordBatch)>) -> Result<()> {
+        self.write(kind, sections.collect())
+    }
+
     /// Opens a [`crate::Class::Result`] file, which the task fills with Parquet. It counts as written
     /// once the task has dropped the writer and returned success.
     fn create(&self, kind: Kind) -> Result<Box<dyn Write + Send + '_>>;

@@ -136,6 +136,11 @@ impl JobSpec {
         self.result_rows().div_ceil(2 << 20).max(1) as u32
     }
 
+    /// How many of the shards hold points.
+    pub fn point_shards(&self) -> u32 {
+        self.queries.map_or(self.shards, |queries| queries.first_shard)
+    }
+
     /// Whether this shard holds queries.
     pub fn holds_queries(&self, shard: u32) -> bool {
         self.queries.is_some_and(|queries| shard >= queries.first_shard)
@@ -271,7 +276,8 @@ pub struct Layout {
     /// number within its region is its *lane*. At least 1.
     #[serde(default = "one")]
     pub segments: u32,
-    /// How many tasks share each segment's two long searches. At least 1.
+    /// How many tasks share each segment's two long searches. At least 1. With queries it is the most that any region
+    /// has, and the others' further parts stay idle.
     #[serde(default = "one")]
     pub parts: u32,
     /// How regions complete each other's lists.

@@ -218,6 +218,7 @@ fn deal(mut tree: Tree, request: &Request) -> (Plan, Vec<u32>) {
         regions,
         cuts: Vec::new(),
         without_support: Vec::new(),
+        query_parts: Vec::new(),
     };
     (plan, tree.row_cells.iter().map(|&cell| homes[cell as usize]).collect())
 }

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use kestrel_task::{Exchange, JobSpec, Kind, Layout, Scoring};
 
 use super::count::{Counted, SentPoint};
-use crate::estimate::density::{DensityModel, Lists};
+use crate::estimate::density::DensityModel;
 use crate::tuning::{SKETCHES_OVER_POOLED, bytes, profile_stride, shares};
 
 /// A plan's probes, and the sizes that its bytes are reckoned from.
@@ -45,13 +45,12 @@ impl ByteModel<'_> {
 
     /// The blocks that shards send to the regions' segments.
     fn routed_blocks(&self, segments: u32) -> f64 {
-        (f64::from(self.spec.shards * segments) * self.regions).min(self.density.points()).max(1.0)
+        (f64::from(self.spec.point_shards() * segments) * self.regions).min(self.density.points()).max(1.0)
     }
 
     /// The forecast for a layout. `packed` is the bytes of one packed vector.
     pub fn bytes(&self, layout: Layout, packed: f64) -> Bytes {
-        let (of_point, points) = (self.probe_bytes(layout, packed), self.spec.points as f64);
-        let each = |probe| self.query_bytes(probe).unwrap_or_else(|| of_point(probe));
+        let (each, points) = (self.probe_bytes(layout, packed), self.spec.points as f64);
         let (mut kinds, mut sums) = (BTreeMap::<Kind, f64>::new(), Vec::new());
         for probe in &self.counted {
             let own = each(probe);
@@ -69,8 +68,6 @@ impl ByteModel<'_> {
         for (kind, bytes) in &mut kinds {
             let blocks = match kind {
                 Kind::Profiles => touched,
-                Kind::RemoteQueries => touched * f64::from(layout.parts),
-                Kind::QueryAnswers => borders * f64::from(layout.parts),
                 Kind::Owners => self.regions * segments,
                 Kind::Support => touched * segments,
                 Kind::Requests
@@ -107,10 +104,10 @@ impl ByteModel<'_> {
     }
 
     /// The move home, and the check for repeated ids.
-    fn routed_bytes(&self, layout: Layout, packed: f64) -> Vec<(Kind, f64)> {
+    pub fn routed_bytes(&self, layout: Layout, packed: f64) -> Vec<(Kind, f64)> {
         let (spec, moved, blocks) = (self.spec, self.density.points(), self.routed_blocks(layout.segments));
         let (count, shards, is_plain) =
-            (spec.points as f64, f64::from(spec.shards.max(1)), spec.routes_unpacked(layout));
+            (spec.points as f64, f64::from(spec.point_shards().max(1)), spec.routes_unpacked(layout));
         let point = if is_plain {
             8.0 + 4.0 * spec.dim as f64
         } else {
@@ -125,30 +122,7 @@ impl ByteModel<'_> {
         };
         let headers = bytes::BLOCK * shards * f64::from(spec.id_buckets());
         let checks = checks.into_iter().map(|(kind, each)| (kind, count * each + headers));
-        let mut kinds = Vec::from_iter(checks.chain([(Kind::Points, moved * point + bytes::BLOCK * blocks)]));
-        if let Some(share) = self.density.lists.queries_per_point(spec) {
-            let (rows, shards) = (share * count, (share * shards).ceil());
-            let headers = bytes::BLOCK * rows.min(shards * self.regions * f64::from(layout.parts));
-            kinds.push((Kind::Queries, rows * (8.0 + 4.0 * spec.dim as f64) + headers));
-            kinds.push((Kind::QueryIds, 8.0 * rows + bytes::BLOCK * shards));
-        }
-        kinds
-    }
-
-    /// If the job has queries, what those that one probe stands for add to each kind of file.
-    ///
-    /// A query goes whole to each region that its ball touches, with its place and its limit. The reply has its place and
-    /// a length, and for each point in the ball a squared distance, a slot, and an id unless the block has that already.
-    fn query_bytes(&self, probe: &Counted) -> Option<Vec<(Kind, f64)>> {
-        let Lists::OfQueries { k, .. } = self.density.lists else { return None };
-        let (share, planned_k) =
-            (self.density.lists.queries_per_point(self.spec)?, self.spec.list_length() as f64);
-        let usual = probe.within_radius.points.min(planned_k * probe.within_radius.regions);
-        let told = usual.max(probe.wide.rough.points) * (k as f64 / planned_k).max(1.0);
-        let new_ids = (share * k as f64).recip().min(1.0);
-        let answers = 12.0 * probe.within_radius.regions + told * (12.0 + 8.0 * new_ids);
-        let asked = probe.remote.remote_queries * (16.0 + 4.0 * self.spec.dim as f64);
-        Some(vec![(Kind::RemoteQueries, share * asked), (Kind::QueryAnswers, share * answers)])
+        checks.chain([(Kind::Points, moved * point + bytes::BLOCK * blocks)]).collect()
     }
 
     /// Returns what one probe adds to each kind of file.

@@ -21,10 +21,12 @@ use crate::tuning::*;
 /// What one probe would do.
 #[derive(Clone, Default)]
 pub struct Counted {
-    /// The share of the job's points that it stands for.
+    /// The share of the result's rows that it stands for.
     pub share: f64,
     /// Its region.
     pub home: u32,
+    /// See [`crate::estimate::density::Probe::candidates`].
+    pub candidates: f64,
     /// Its search work in other regions.
     pub remote: RemoteWork,
     /// The borders that it crosses in the first pass.
@@ -169,9 +171,17 @@ fn search_at_home(
     let (probe, listed) = (&density.probes[at], &density.scanned.neighbourhoods[at]);
     let (vector, stride) = (density.survey.sample.vector(at), scan_stride(spec));
     let twins = listed.distances.iter().take_while(|&&distance| distance == 0.0).count();
-    let weight = if probe.radius > 0.0 { 1.0 / (1 + twins * stride) as f64 } else { 0.0 };
+    let copies = if spec.queries.is_some() { 1 } else { 1 + twins * stride };
+    let weight = if probe.radius > 0.0 { 1.0 / copies as f64 } else { 0.0 };
     let share = density.survey.shares[at].into();
-    let mut counted = Counted { share, home, radius: probe.radius, weight, ..Counted::default() };
+    let mut counted = Counted {
+        share,
+        home,
+        candidates: probe.candidates,
+        radius: probe.radius,
+        weight,
+        ..Counted::default()
+    };
     let (k, mut regions) = (scanned_k(spec), Vec::new());
     // The radius of a list that the scan left short is only a guess.
     let is_scanned = !density.scanned.id_ranges.is_empty();
@@ -256,9 +266,9 @@ fn count_wide_ball(
         points,
     }));
     seen.sort_by_key(|seen| seen.distance.to_bits());
-    // Across a border whose typical radius is far shorter, no point lists it in turn.
-    let long =
-        counted.borders.iter().filter(|border| is_query(border) && border[2] > ONE_WAY_RADIUS_MIN).count();
+    // Across a border whose typical radius is far shorter, no point lists it in turn. Nor does any list one of the job's queries.
+    let is_one_way = |border: &[f32; 3]| spec.queries.is_some() || border[2] > ONE_WAY_RADIUS_MIN;
+    let long = counted.borders.iter().filter(|border| is_query(border) && is_one_way(border)).count();
     let weight =
         weight * (shares::ESTIMATES + (1.0 - shares::ESTIMATES) * long as f64 / counted.touched.len() as f64);
     let told = |radius: f64| {

@@ -1,5 +1,7 @@
 //! What a plan will cost: in bytes exchanged, time, memory and disk.
 
+mod queries;
+
 use std::collections::BTreeMap;
 
 use kestrel_partition::grouped;
@@ -13,7 +15,7 @@ use super::disk::{Footprint, disk};
 use crate::build::bundles::deal_longest_first;
 use crate::build::draft::Draft;
 use crate::costs::{self, RemoteWork};
-use crate::estimate::density::{DensityModel, Lists, Sampled};
+use crate::estimate::density::{DensityModel, Sampled};
 use crate::sizes::{
     capacity, host_workers, rereading_seconds, segments_max, segments_slowdown, shared_parts,
 };
@@ -38,6 +40,8 @@ pub struct Outlook {
     pub peak_points: f64,
     /// See [`kestrel_partition::Plan::without_support`].
     pub without_support: Vec<u32>,
+    /// See [`kestrel_partition::Plan::query_parts`].
+    pub query_parts: Vec<u32>,
     /// The disk that the fullest host needs.
     pub host_disk_bytes: f64,
     /// The part of replication that exists only because there are several regions.
@@ -82,7 +86,7 @@ struct Totals<'a> {
     without_support: Vec<u32>,
 }
 
-/// The outlooks of the sketch exchange and of the direct one.
+/// The outlooks of the sketch exchange and of the direct one. Queries always travel whole, so theirs are the same.
 pub fn forecast(spec: &JobSpec, density: &DensityModel, draft: &Draft, cancelled: Cancelled) -> [Outlook; 2] {
     let plan = &draft.plan;
     let mut loads = vec![Load::default(); plan.regions() as usize];
@@ -101,10 +105,8 @@ pub fn forecast(spec: &JobSpec, density: &DensityModel, draft: &Draft, cancelled
     let counted = if loads.len() > 1 { count(spec, density, plan, &members, cancelled) } else { Vec::new() };
     let random = random_probes(density, &counted);
     let remote = share_out(&mut loads, random, spec.points as f64);
-    if density.lists == Lists::OfPoints {
-        count_pairs(&mut loads, random);
-        count_rough_pairs(&mut loads, random, spec.list_length() as f64);
-    }
+    count_pairs(&mut loads, random);
+    count_rough_pairs(&mut loads, random, spec.list_length() as f64);
     let regions: f64 = loads.iter().map(|load| load.points.min(1.0)).sum();
     let byte_model = ByteModel {
         spec,
@@ -114,19 +116,16 @@ pub fn forecast(spec: &JobSpec, density: &DensityModel, draft: &Draft, cancelled
         regions,
     };
     let moved = density.points();
-    let block_share = match density.lists {
-        Lists::OfPoints => (2.0 * byte_model.sketches() / (moved * (regions - 1.0)).max(1.0)).min(1.0),
-        Lists::OfQueries { .. } => 0.0,
-    };
+    let block_share = (2.0 * byte_model.sketches() / (moved * (regions - 1.0)).max(1.0)).min(1.0);
     let mut totals =
         Totals { spec, density, loads, moved, remote, byte_model, block_share, without_support: Vec::new() };
 
-    // Queries always travel whole.
-    let thrifty = if density.lists == Lists::OfPoints { Exchange::Sketch } else { Exchange::Direct };
-    let layouts = [thrifty, Exchange::Direct].map(|exchange| totals.layout(exchange));
-    if density.lists == Lists::OfPoints {
-        totals.withhold_support(&layouts);
+    if spec.queries.is_some() {
+        let outlook = queries::outlook(&totals, packed_bytes(spec, density, &members, 1));
+        return [outlook.clone(), outlook];
     }
+    let layouts = [Exchange::Sketch, Exchange::Direct].map(|exchange| totals.layout(exchange));
+    totals.withhold_support(&layouts);
     let outlook =
         |layout: Layout| totals.outlook(layout, packed_bytes(spec, density, &members, layout.segments));
     layouts.map(|layout| {
@@ -199,24 +198,20 @@ impl Totals<'_> {
     fn outlook(&self, layout: Layout, packed: f64) -> Outlook {
         let (Self { spec, loads, .. }, Layout { segments, parts, exchange, .. }) = (self, layout);
         let Bytes { kinds, crossing, error } = self.byte_model.bytes(layout, packed);
-        let queries = self.density.lists.queries_per_point(spec);
-        let input_bytes = spec.input_bytes().max(1) as f64 * (1.0 + queries.unwrap_or(0.0));
-        let (written, lists) = (kinds.values().sum::<f64>(), queries.unwrap_or(1.0));
-        // Every point is indexed, however few lists there are.
-        let indexing = (1.0 - lists) * HOME_SECONDS_PER_POINT * costs::width(spec);
+        let (input_bytes, written) = (spec.input_bytes().max(1) as f64, kinds.values().sum::<f64>());
         let peak_points = self.peak_points(segments) * f64::from(segments);
         let slowdown = segments_slowdown(segments);
         let [home_reading, later_reading] = rereading_seconds(spec, layout);
-        let home_seconds = Vec::from_iter(loads.iter().map(|load| {
-            slowdown * (lists * load.home_seconds + indexing.max(0.0) * load.points)
-                + home_reading * load.points
-        }));
-        let later_seconds = Vec::from_iter(loads.iter().map(|load| {
-            slowdown * lists * load.remote.seconds(spec, exchange) + later_reading * load.points
-        }));
+        let home_seconds = Vec::from_iter(
+            loads.iter().map(|load| slowdown * load.home_seconds + home_reading * load.points),
+        );
+        let later_seconds = Vec::from_iter(
+            loads
+                .iter()
+                .map(|load| slowdown * load.remote.seconds(spec, exchange) + later_reading * load.points),
+        );
         let (home, later) = (home_seconds.iter().sum::<f64>(), later_seconds.iter().sum::<f64>());
-        let result =
-            lists * spec.points as f64 * (8.0 + RESULT_BYTES_PER_NEIGHBOUR * spec.list_length() as f64);
+        let result = spec.points as f64 * (8.0 + RESULT_BYTES_PER_NEIGHBOUR * spec.list_length() as f64);
         let footprint = self.footprint(layout, written, crossing, result);
         Outlook {
             forecast: Forecast {
@@ -232,6 +227,7 @@ impl Totals<'_> {
             sketches: self.byte_model.sketches(),
             peak_points,
             without_support: self.without_support.clone(),
+            query_parts: Vec::new(),
             boundary_replication: crossing / input_bytes,
             boundary_share: later / (later + home).max(f64::MIN_POSITIVE),
             quantities: self.quantities(),
@@ -316,8 +312,8 @@ impl Totals<'_> {
             let cores = 1.0 + LENT_CORE_SHARE * (nodes - busy) / busy;
             (if parts > 1 { longest.min(STOLEN_STRAGGLER_RATIO * even) } else { longest }) / cores
         };
-        let routing =
-            spec.points as f64 * costs::route_seconds(spec) / f64::from(spec.workers.min(spec.shards).max(1));
+        let routing = spec.points as f64 * costs::route_seconds(spec)
+            / f64::from(spec.workers.min(spec.point_shards()).max(1));
         let home =
             makespan(&Vec::from_iter(home.iter().map(|seconds| seconds + costs::region_seconds(spec))));
         let lists = if spec.scores.is_some() {
@@ -438,7 +434,7 @@ fn reverse_pairs(probes: &[&Counted], k: usize, segments: u32) -> f64 {
 fn packed_bytes(spec: &JobSpec, density: &DensityModel, regions: &[Vec<usize>], segments: u32) -> f64 {
     let pack = |rows: &Vec<usize>| {
         let points = rows.iter().map(|&row| density.sample[row].points).sum::<f64>();
-        let block_points = points / f64::from(spec.shards * segments);
+        let block_points = points / f64::from(spec.point_shards() * segments);
         let rows = &rows[..rows.len().min((block_points as usize).clamp(1, 1024))];
         let packed = kestrel_codec::pack(spec.dim, rows.iter().map(|&row| density.vectors.vector(row)));
         points * packed.len() as f64 / rows.len().max(1) as f64

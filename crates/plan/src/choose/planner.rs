@@ -89,7 +89,7 @@ pub fn choose(
         // The limit that it would name leaves out what earlier runs have spent.
         best.1.advice = None;
     }
-    if let Some(limit) = spec.max_replication.filter(|_| spec.regions.is_none() && spec.queries.is_none())
+    if let Some(limit) = spec.max_replication.filter(|_| spec.regions.is_none())
         && spec.rack_workers_max > 0
         && spec.earlier_bytes == 0
         && !has_room_for_a_rack
@@ -171,6 +171,7 @@ fn choose_under_limit(
     let outlook = with_exact_answers(job, &outlook).unwrap_or(outlook);
     plan.cuts = cut_regions(density, &plan, &homes, outlook.forecast.layout.segments);
     plan.without_support.clone_from(&outlook.without_support);
+    plan.query_parts.clone_from(&outlook.query_parts);
     let mut alternatives = vec![outlook.forecast.clone()];
     alternatives.extend(planner.tried.into_iter().map(|tried| tried.outlook.forecast));
     alternatives.sort_by_key(|forecast| forecast.layout.regions);
@@ -404,7 +405,7 @@ impl Planner<'_> {
     /// What a higher limit would save, if this one leaves nodes without a region. The limit that it names has room for
     /// all the `job`'s faults, so that a plan under it would not be made leaner again.
     fn advice(&self, job: &JobSpec, chosen: &Forecast) -> Option<String> {
-        let limit = job.max_replication.filter(|_| job.regions.is_none() && job.queries.is_none())?;
+        let limit = job.max_replication.filter(|_| job.regions.is_none())?;
         let natural = &self.tried.iter().find(|tried| Some(tried.asked) == self.natural)?.outlook;
         let [used, usable] = [chosen, &natural.forecast].map(|each| each.layout.regions.min(job.workers));
         let needed = (10.0 * (limit + excess(job, natural, 1.0))).ceil() / 10.0;
@@ -583,7 +584,7 @@ fn verdict(spec: &JobSpec, outlook: &Outlook, alternatives: &[Forecast]) -> Resu
         let place = if replication > limit { "over" } else { "which may end over" };
         format!("{plan} a replication of about {replication:.2}, {place} the limit of {limit}")
     };
-    let is_at_risk = worst + earlier_replication(spec) > limit && spec.queries.is_none();
+    let is_at_risk = worst + earlier_replication(spec) > limit;
     if spec.regions.is_some() {
         problems.extend(is_at_risk.then(|| may_pass("the regions that were asked for give")));
     } else if chosen.replication > limit {
@@ -605,9 +606,7 @@ fn verdict(spec: &JobSpec, outlook: &Outlook, alternatives: &[Forecast]) -> Resu
              stays under a replication of {limit} with that",
             earlier_replication(spec)
         ));
-    } else if let Some((what, after_loss)) = losses.into_iter().find(|(_, after)| *after > limit)
-        && spec.queries.is_none()
-    {
+    } else if let Some((what, after_loss)) = losses.into_iter().find(|(_, after)| *after > limit) {
         problems.push(format!(
             "no plan that is quick enough keeps room under a replication of {limit} for the loss of a {what}, which would take this one \
              from about {:.2} to {after_loss:.2}",

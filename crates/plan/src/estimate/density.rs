@@ -3,7 +3,7 @@
 use std::collections::HashMap;
 use std::hash::{Hash, Hasher};
 
-use kestrel_partition::{grouped, voronoi_biases};
+use kestrel_partition::{Knots, grouped, voronoi_biases};
 use kestrel_search::{Points, squared_distance};
 use kestrel_task::JobSpec;
 use libm::{exp, log};
@@ -14,28 +14,6 @@ use super::survey::Survey;
 use crate::costs;
 use crate::stats::median;
 use crate::tuning::{DISTRICT_PROBES, POISSON_LAG, SEARCHED_RADII, SLOPE_POINTS, rows_at_a_time};
-
-/// Whose lists a job finds.
-#[derive(Clone, Copy, PartialEq)]
-pub enum Lists {
-    /// Those of its points.
-    OfPoints,
-    /// Those of its queries. Its regions then exchange no pairs of points.
-    OfQueries {
-        /// Their length. It decides how many copies of a vector travel, whatever k the points are planned with.
-        k: usize,
-        /// How many queries there are. They are taken to lie as the points do.
-        rows: u64,
-    },
-}
-
-impl Lists {
-    /// How many queries there are for each point.
-    pub(crate) fn queries_per_point(self, spec: &JobSpec) -> Option<f64> {
-        let Self::OfQueries { rows, .. } = self else { return None };
-        Some(rows as f64 / spec.points.max(1) as f64)
-    }
-}
 
 /// A probe's neighbourhood among all the job's points.
 #[derive(Clone, Debug)]
@@ -63,7 +41,6 @@ pub struct Sampled {
 
 /// The weighted sample, and the probes from which its radii and costs come.
 pub struct DensityModel {
-    pub lists: Lists,
     /// Of its sample, only the probes are left.
     pub survey: Survey,
     pub probes: Vec<Probe>,
@@ -103,7 +80,7 @@ impl DensityModel {
         self.sample.iter().map(|sampled| sampled.points).sum()
     }
 
-    pub fn new(spec: &JobSpec, lists: Lists, mut survey: Survey, scanned: Scanned) -> Self {
+    pub fn new(spec: &JobSpec, mut survey: Survey, scanned: Scanned) -> Self {
         let (sample, random) = (&survey.sample, survey.random_probes);
         let key = |row| Key(sample.vector(row));
         let mut firsts: HashMap<Key, (u32, f64)> = HashMap::with_capacity(sample.len());
@@ -111,8 +88,9 @@ impl DensityModel {
             firsts.entry(key(row)).or_insert((row as u32, 0.0)).1 += 1.0;
         }
         let mass = spec.points as f64 / (sample.len() - survey.probes).max(1) as f64;
-        let k = if let Lists::OfQueries { k, .. } = lists { k } else { spec.k };
-        let moved = |others: f64| (f64::from(spec.shards) * (k + 1) as f64 / (1.0 + others * mass)).min(1.0);
+        let moved = |others: f64| {
+            (f64::from(spec.point_shards()) * (spec.k + 1) as f64 / (1.0 + others * mass)).min(1.0)
+        };
 
         let ranked: Vec<RankedDistances> = (0..survey.probes)
             .map(|at| ranked_distances(spec, &survey, at, &scanned.neighbourhoods[at]))
@@ -146,13 +124,20 @@ impl DensityModel {
         );
         let (vectors, weights) = (sample.select(&rows), weighted.collect());
         survey.sample = sample.select(&Vec::from_iter(0..survey.probes as u32));
+        // The queries that a knot answers go nowhere.
+        let k = spec.list_length();
+        let answered =
+            Knots::new(&scanned.knots, k).and_then(|knots| knots.answer(&survey.sample.coords, k, &|| false));
+        answered
+            .iter()
+            .flat_map(|answered| &answered.rows)
+            .for_each(|&(probe, _)| survey.shares[probe] = 0.0);
         Self {
             vectors,
             sample: weights,
             dimension: if slopes[..random].iter().any(Option::is_some) { 1.0 / typical } else { 0.0 },
             repeat_share: probes[..random].iter().filter(|probe| probe.is_repeat).count() as f64
                 / random.max(1) as f64,
-            lists,
             survey,
             probes,
             scanned,

@@ -2,6 +2,7 @@
 //! each sampled point's radius and cost at full scale (`density`).
 
 pub mod density;
+pub mod knots;
 pub mod probes;
 pub mod scan;
 mod strata;

@@ -7,9 +7,12 @@
 
 use kestrel_partition::{Frame, grouped};
 use kestrel_search::{Points, squared_distance};
-use kestrel_task::messages::{HITS, Hits, LIMITS, Limits, NEARBY, PROBE_SAMPLE, PROBES, Probes, Vectors};
+use kestrel_task::messages::{
+    HITS, Hits, Knot, LIMITS, Limits, NEARBY, PROBE_SAMPLE, PROBES, Probes, Vectors,
+};
 use kestrel_task::{Files, JobSpec, PRESAMPLE_STRIDE, Result};
 
+use super::knots;
 use super::scan::Districts;
 use super::survey::{Survey, draw, listed_points};
 use crate::tuning::{LISTED_K_MAX, SCANNED_LENGTH_MAX};
@@ -33,7 +36,7 @@ pub fn probe(spec: &JobSpec, files: &dyn Files) -> Result<()> {
     let Vectors(coords) = PROBE_SAMPLE.read_one(files, 0)?.ok_or_else(|| PROBE_SAMPLE.malformed())?;
     let share = Points { dim: spec.dim, ids: vec![0; coords.len() / spec.dim], coords };
     let rows = Vec::from_iter(0..share.len() as u32);
-    HITS.write(files, [(0, find(probes, &share, &rows, limiting_hit(spec) + 1, false))])
+    HITS.write(files, [(0, find(&probes, &share, &rows, limiting_hit(spec) + 1, false))])
 }
 
 /// The `Limit` stage.
@@ -51,12 +54,17 @@ pub fn limit(spec: &JobSpec, files: &dyn Files) -> Result<()> {
 
 /// The `Scan` stage.
 pub fn scan(shard: u32, spec: &JobSpec, files: &dyn Files) -> Result<()> {
+    if spec.holds_queries(shard) {
+        return Ok(());
+    }
     let probes = PROBES.read_one(files, 0)?.ok_or_else(|| PROBES.malformed())?;
     let Limits(limits) = LIMITS.read_one(files, 0)?.ok_or_else(|| LIMITS.malformed())?;
-    let (points, stride) = (files.shard()?, scan_stride(spec));
+    let (mut points, stride) = (files.shard()?, scan_stride(spec));
     let rows = draw(points.len(), stride as f64, !u64::from(shard));
-    let hits = find(Probes { limits, ..probes }, &points, &rows, 4 * listed_points(spec) / stride, true);
-    NEARBY.write(files, [(0, hits)])
+    let probes = Probes { limits, ..probes };
+    let hits = find(&probes, &points, &rows, 4 * listed_points(spec) / stride, true);
+    spec.id_flip().apply(&mut points.ids);
+    NEARBY.write(files, [(0, Hits { knots: knots::offer(spec, &probes.knot_centres.0, &points), ..hits })])
 }
 
 /// The index of the hit in the probe sample whose distance is the scan's limit.
@@ -65,8 +73,8 @@ fn limiting_hit(spec: &JobSpec) -> usize {
 }
 
 /// Each probe's nearest `count` of these rows that are under its limit.
-fn find(probes: Probes, points: &Points, rows: &[u32], count: usize, with_directions: bool) -> Hits {
-    let (dim, frame) = (points.dim, Frame { centre: probes.centre, scale: probes.scale });
+fn find(probes: &Probes, points: &Points, rows: &[u32], count: usize, with_directions: bool) -> Hits {
+    let (dim, frame) = (points.dim, Frame { centre: probes.centre.clone(), scale: probes.scale });
     let found = Districts::new(frame.clone(), &probes.vectors.0, &probes.limits).nearest(points, rows, count);
     let ids = points.ids.iter().fold([u64::MAX, 0], |[least, most], &id| [least.min(id), most.max(id)]);
     let (mut hits, mut offset) = (Hits { id_range: ids, ..Hits::default() }, vec![0.0; dim]);
@@ -120,17 +128,25 @@ pub struct Scanned {
     pub neighbourhoods: Vec<Neighbourhood>,
     /// The least and the greatest id of each shard.
     pub id_ranges: Vec<[u64; 2]>,
+    /// The points around each knot of queries.
+    pub knots: Vec<Knot>,
 }
 
 impl Scanned {
     /// What is known before the scan.
     pub fn nothing(survey: &Survey) -> Self {
-        Self { neighbourhoods: vec![Neighbourhood::default(); survey.probes], id_ranges: Vec::new() }
+        Self {
+            neighbourhoods: vec![Neighbourhood::default(); survey.probes],
+            id_ranges: Vec::new(),
+            knots: Vec::new(),
+        }
     }
 
     /// Gathers the shards' files by probe.
-    pub fn read(survey: &Survey, files: &dyn Files) -> Result<Self> {
-        let (dim, shards) = (survey.sample.dim, NEARBY.read(files, 0)?);
+    pub fn read(spec: &JobSpec, survey: &Survey, files: &dyn Files) -> Result<Self> {
+        let (dim, mut shards) = (survey.sample.dim, NEARBY.read(files, 0)?);
+        let knots =
+            knots::join(spec, shards.iter_mut().map(|(_, hits)| std::mem::take(&mut hits.knots)).collect());
         let hits = shards.iter().flat_map(|(_, hits)| {
             hits.probes.iter().copied().zip(hits.squares.iter().zip(hits.directions.chunks_exact(dim)))
         });
@@ -142,7 +158,9 @@ impl Scanned {
                 return Neighbourhood::default();
             }
             hits.sort_by_key(|hit| hit.0.to_bits());
-            let others = &hits[usize::from(hits.first().is_some_and(|hit| *hit.0 == 0.0))..];
+            // A point finds itself, which a query does not.
+            let is_point = spec.queries.is_none() || at < survey.random_probes;
+            let others = &hits[usize::from(is_point && hits.first().is_some_and(|hit| *hit.0 == 0.0))..];
             Neighbourhood {
                 limit: distance(limits[at]),
                 distances: others.iter().map(|hit| distance(*hit.0)).collect(),
@@ -152,6 +170,7 @@ impl Scanned {
         Ok(Self {
             neighbourhoods: grouped(survey.probes, hits).into_iter().enumerate().map(gather).collect(),
             id_ranges: shards.iter().map(|(_, hits)| hits.id_range).collect(),
+            knots,
         })
     }
 }

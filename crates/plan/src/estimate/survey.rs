@@ -5,6 +5,7 @@ use kestrel_search::Points;
 use kestrel_task::messages::{JoinedSample, PROBE_SAMPLE, PROBES, Probes, SAMPLE, SURVEY, Vectors};
 use kestrel_task::{Files, JobSpec, PRESAMPLE_STRIDE, Result};
 
+use super::knots;
 use super::probes::scan_stride;
 use super::scan::nearest_among;
 use super::strata::{Strata, stratify};
@@ -64,10 +65,13 @@ pub fn listed_points(spec: &JobSpec) -> usize {
 }
 
 /// Whether the probes look for their true neighbours, which only borders need. Left to itself, one process cuts its
-/// data only where next to nothing crosses, unless the data is many times its memory.
+/// data only where next to nothing crosses, unless the data is many times its memory. But queries may cross anywhere.
 fn has_scan(spec: &JobSpec) -> bool {
     regions_max(spec) > 1
-        && (spec.workers > 1 || spec.regions.is_some() || segments_min(spec) > SEGMENTS_CHEAP_MAX)
+        && (spec.workers > 1
+            || spec.regions.is_some()
+            || spec.queries.is_some()
+            || segments_min(spec) > SEGMENTS_CHEAP_MAX)
 }
 
 /// Whether the sample is too sparse to limit the scan, so that shards keep a probe sample as well.
@@ -81,10 +85,19 @@ fn list_bytes(spec: &JobSpec) -> usize {
     listed_points(spec) / scan_stride(spec) * (spec.dim + 8)
 }
 
-/// How many probes the job wants. Wide vectors may get fewer than usual.
+/// How many probes the job wants among its points. Wide vectors may get fewer than usual.
 fn probes_wanted(spec: &JobSpec) -> usize {
+    match spec.queries {
+        None => probes_for(spec, PROBES_MIN),
+        // They only shape the regions.
+        Some(_) => PROBES_MIN.min(probes_for(spec, PROBES_MIN) / 2),
+    }
+}
+
+/// How many probes the job's size calls for, and at `least` so many if they fit.
+fn probes_for(spec: &JobSpec, least: usize) -> usize {
     let for_regions = PROBES_PER_REGION_MIN * spec.regions.unwrap_or(0) as usize;
-    let usual = (spec.points as usize / POINTS_PER_PROBE).max(for_regions).clamp(PROBES_MIN, PROBES_MAX);
+    let usual = (spec.points as usize / POINTS_PER_PROBE).max(for_regions).clamp(least, PROBES_MAX);
     if has_scan(spec) { usual.min(probes_fitting(spec).max(PROBES_IN_SHORT_MEMORY_MIN)) } else { usual }
 }
 
@@ -93,10 +106,15 @@ fn probes_fitting(spec: &JobSpec) -> usize {
     (LISTS_MEMORY_SHARE * task_memory(spec)) as usize / list_bytes(spec)
 }
 
-/// How many probes may join the random ones. Only the forecast of the bytes at borders uses them.
+/// How many probes may join the random ones: the rare points that cost the most, or else queries. Only the forecast
+/// of what crosses borders uses them.
 fn added_probes_max(spec: &JobSpec) -> usize {
     let room = probes_fitting(spec).saturating_sub(probes_wanted(spec));
-    if regions_max(spec) > 1 { room.min(strata::ADDED_PROBES_MAX) } else { 0 }
+    match spec.queries {
+        _ if regions_max(spec) == 1 => 0,
+        None => room.min(strata::ADDED_PROBES_MAX),
+        Some(_) => probes_for(spec, queries::PROBES_MIN).min(room.max(PROBES_IN_SHORT_MEMORY_MIN)),
+    }
 }
 
 /// One row at random from each `stride` rows. Every row is equally likely, whatever the order or size of shards.
@@ -109,8 +127,11 @@ pub fn draw(rows: usize, stride: f64, stream: u64) -> Vec<u32> {
 
 /// The `Sample` stage.
 pub fn sample(shard: u32, spec: &JobSpec, files: &dyn Files) -> Result<()> {
+    if spec.holds_queries(shard) {
+        return sample_queries(shard, spec, files);
+    }
     let is_whole = regions_max(spec).max(segments_min(spec)) == 1;
-    let skip = if is_whole { spec.shards.div_ceil(GLANCED_SHARDS) } else { 1 };
+    let skip = if is_whole { spec.point_shards().div_ceil(GLANCED_SHARDS) } else { 1 };
     if shard % skip != skip / 2 {
         return Ok(());
     }
@@ -127,21 +148,44 @@ pub fn sample(shard: u32, spec: &JobSpec, files: &dyn Files) -> Result<()> {
     Ok(())
 }
 
+/// A shard's share of the probes that are queries.
+fn sample_queries(shard: u32, spec: &JobSpec, files: &dyn Files) -> Result<()> {
+    if added_probes_max(spec) == 0 {
+        return Ok(());
+    }
+    let stride = (spec.result_rows() as f64 / added_probes_max(spec) as f64).max(1.0);
+    let thinning = if stride >= PRESAMPLE_STRIDE as f64 { PRESAMPLE_STRIDE as f64 } else { 1.0 };
+    let queries = if thinning > 1.0 { files.presample()? } else { files.shard()? };
+    let sampled = draw(queries.len(), stride / thinning, 2 * u64::from(shard));
+    SAMPLE.write(files, [(0, Vectors(queries.select(&sampled).coords))])
+}
+
 /// The sample in random order. Its first rows are the probes; the rest shape the plan, so that a
 /// random probe meets the plan as a stranger, like any unsampled point.
 pub struct Survey {
     pub sample: Points,
     pub frame: Frame,
     pub probes: usize,
-    /// How many of the probes were drawn at random. They come first, and only they may be averaged without their `shares`.
+    /// How many of the probes were drawn at random from the points. They come first, and only they may be averaged without their `shares`.
     pub random_probes: usize,
-    /// The share of the job's points that each probe stands for.
+    /// The share of the result's rows that each probe stands for.
     pub shares: Vec<f32>,
     /// For each probe, its nearest rows among the `pool()`, nearest first.
     pub neighbours: Vec<Vec<u32>>,
 }
 
 impl Survey {
+    /// In a job with queries, how many of the probes were drawn from those.
+    pub fn query_probes(&self) -> usize {
+        self.probes - self.random_probes
+    }
+
+    /// Gives each probe its nearest rows, from a list that has equally many for each.
+    fn set_neighbours(&mut self, neighbours: &[u32]) {
+        let each = NEIGHBOURS.min(self.pool().len()).max(1);
+        self.neighbours = neighbours.chunks(each).map(<[u32]>::to_vec).collect();
+    }
+
     pub fn pool(&self) -> std::ops::Range<usize> {
         self.probes..self.sample.len().min(self.probes + POOL_MAX)
     }
@@ -171,8 +215,7 @@ impl Survey {
         let JoinedSample { sample, random_probes, shares, neighbours } =
             SURVEY.read_one(files, 0)?.ok_or_else(|| SURVEY.malformed())?;
         let mut survey = Self::of(spec, sample.0, random_probes, shares);
-        let each = NEIGHBOURS.min(survey.pool().len()).max(1);
-        survey.neighbours = neighbours.chunks(each).map(<[u32]>::to_vec).collect();
+        survey.set_neighbours(&neighbours);
         if survey.neighbours.len() == survey.probes { Ok(survey) } else { Err(SURVEY.malformed()) }
     }
 }
@@ -185,26 +228,38 @@ fn frame_of(sample: &Points) -> Frame {
     frame_around(sample, &Vec::from_iter(0..sample.len().min(128) as u32))
 }
 
-/// The shards' shares of the sample, in random order.
-fn shuffled_sample(spec: &JobSpec, files: &dyn Files) -> Result<Vec<f32>> {
-    let shares = SAMPLE.read(files, 0)?;
+/// Some shards' shares of the sample, in random order.
+fn shuffled(spec: &JobSpec, shares: Vec<(u32, Vectors)>) -> Vec<f32> {
     let mut vectors = Vec::from_iter(shares.iter().flat_map(|(_, share)| share.0.chunks_exact(spec.dim)));
     for last in 1..vectors.len() {
         vectors.swap(last, (uniform(u64::MAX, last as u64) * (last + 1) as f64) as usize);
     }
-    Ok(vectors.concat())
+    vectors.concat()
 }
 
 /// The `Survey` stage.
 pub fn survey(spec: &JobSpec, files: &dyn Files) -> Result<()> {
-    let mut sample = unnamed_points(spec, shuffled_sample(spec, files)?);
+    let (of_queries, of_points) =
+        SAMPLE.read(files, 0)?.into_iter().partition(|share| spec.holds_queries(share.0));
+    let (mut sample, mut added) =
+        (unnamed_points(spec, shuffled(spec, of_points)), shuffled(spec, of_queries));
     let random = probes_wanted(spec).min(sample.len() / 4);
-    let Strata { added_rows, shares } =
-        stratify(&sample, &frame_of(&sample), random, added_probes_max(spec).min(random / 2));
-    let added = sample.select(&added_rows).coords;
+    let Strata { added_rows, shares } = match added.len() / spec.dim {
+        queries if queries > 0 && !sample.is_empty() => Strata {
+            added_rows: Vec::new(),
+            shares: [vec![0.0; random], vec![1.0 / queries as f32; queries]].concat(),
+        },
+        // Queries of which none was drawn are taken to lie as the points do.
+        _ => {
+            let added_max = if spec.queries.is_some() { 0 } else { added_probes_max(spec).min(random / 2) };
+            let strata = stratify(&sample, &frame_of(&sample), random, added_max);
+            added = sample.select(&strata.added_rows).coords;
+            strata
+        }
+    };
     sample.coords.reserve_exact(added.len());
     sample.coords.splice(random * spec.dim..random * spec.dim, added);
-    let survey = Survey::of(spec, sample.coords, random, shares);
+    let mut survey = Survey::of(spec, sample.coords, random, shares);
     let probes = survey.local(0..survey.probes);
     // A limit that the probe sample will shorten can afford to be generous.
     let rank = listed_points(spec) * if has_probe_sample(spec) { 3 } else { 1 };
@@ -217,16 +272,18 @@ pub fn survey(spec: &JobSpec, files: &dyn Files) -> Result<()> {
         found.retain(|&(_, other)| other != row + added_rows.len() as u32);
     }
 
+    let neighbours = found.iter().flat_map(|found| found.iter().take(NEIGHBOURS));
+    let neighbours = Vec::from_iter(neighbours.map(|found| found.1));
+    survey.set_neighbours(&neighbours);
     if has_scan(spec) && survey.probes > 0 {
+        let knot_centres = Vectors(knots::centres(spec, &survey));
         let limits = found.iter().map(|found| found[last.min(found.len() - 1)].0);
         let Frame { centre, scale } = survey.frame;
         PROBES.write(
             files,
-            [(0, Probes { centre, scale, vectors: Vectors(probes), limits: limits.collect() })],
+            [(0, Probes { centre, scale, vectors: Vectors(probes), limits: limits.collect(), knot_centres })],
         )?;
     }
-    let neighbours = found.iter().flat_map(|found| found.iter().take(NEIGHBOURS));
-    let neighbours = neighbours.map(|found| found.1).collect();
     let Survey { sample, random_probes, shares, .. } = survey;
     SURVEY.write(
         files,

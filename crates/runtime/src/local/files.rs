@@ -17,6 +17,9 @@ use kestrel_task::{
 use super::{Event, Job, last_inputs};
 use kestrel_scheduler::protocol::{Read, Written};
 
+/// A file that is made a batch at a time goes straight to disk once it has this many bytes.
+const HELD_FILE_BYTES_MAX: usize = 4 << 20;
+
 pub(super) struct TaskFiles<'a, 'm> {
     job: &'a Job<'a, 'm>,
     graph: &'a Graph,
@@ -141,6 +144,18 @@ impl Files for TaskFiles<'_, '_> {
         if !sections.is_empty() {
             self.written.add(kind, self.job.scratch.put(self.output(kind), sections)?);
         }
+        Ok(())
+    }
+
+    fn write_each(&self, kind: Kind, sections: &mut dyn Iterator<Item = (u32, RecordBatch)>) -> Result<()> {
+        let (mut first, mut bytes) = (Vec::new(), 0);
+        while bytes < HELD_FILE_BYTES_MAX {
+            let Some(section) = sections.next() else { return self.write(kind, first) };
+            bytes += section.1.get_array_memory_size();
+            first.push(section);
+        }
+        self.written
+            .add(kind, self.job.scratch.put_on_disk(self.output(kind), first.into_iter().chain(sections))?);
         Ok(())
     }
 

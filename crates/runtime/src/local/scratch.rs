@@ -9,7 +9,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, OnceLock, RwLock};
 
 use arrow_array::RecordBatch;
-use kestrel_store::{ErrorKind, Folder, Name, StoreError, section_bytes};
+use kestrel_store::{Durability, ErrorKind, Folder, Name, StoreError, section_bytes};
 use kestrel_task::{FileId, Graph, Input, Kind, Result, SetAside, TaskError, TaskId};
 
 use super::pages;
@@ -60,6 +60,14 @@ fn memory_bytes<'a>(batches: impl IntoIterator<Item = &'a RecordBatch>) -> u64 {
     batches.into_iter().map(|batch| batch.get_array_memory_size() as u64).sum()
 }
 
+/// See [`File::key_runs`].
+fn key_runs<T>(sections: &[T], key: impl Fn(&T) -> u32) -> Vec<[u32; 2]> {
+    sections
+        .chunk_by(|a, b| key(b) - key(a) <= 1)
+        .map(|run| [key(&run[0]), key(&run[run.len() - 1])])
+        .collect()
+}
+
 impl Scratch {
     pub fn new(folder: &Path, memory_bytes: u64) -> Self {
         let (files, block_sizes, disk) = Default::default();
@@ -69,8 +77,7 @@ impl Scratch {
     /// Returns the size that the file has in a store, wherever it is kept.
     pub fn put(&self, id: FileId, sections: Vec<(u32, RecordBatch)>) -> Result<u64> {
         assert!(sections.is_sorted_by_key(|section| section.0), "the keys of {id} must ascend");
-        let runs = sections.chunk_by(|a, b| b.0 - a.0 <= 1);
-        let key_runs = runs.map(|run| [run[0].0, run[run.len() - 1].0]).collect();
+        let key_runs = key_runs(&sections, |section| section.0);
         let packed = pages::pack(&sections);
         let entry = |packed: &pages::Packed| {
             let bytes = (!packed.is_page).then(|| self.stored_size(&packed.batch)).transpose()?;
@@ -92,6 +99,21 @@ impl Scratch {
         } else {
             self.on_disk(|disk| disk.write_sections(&file.name(), &sections))?;
         }
+        self.files.lock().unwrap().entry(id.kind).or_default().insert(id.index, Arc::new(file));
+        Ok(bytes)
+    }
+
+    /// The same for a large file, which is never held whole. Its blocks are too long to need pages.
+    pub fn put_on_disk(&self, id: FileId, sections: impl Iterator<Item = (u32, RecordBatch)>) -> Result<u64> {
+        let mut file = File { id, key_runs: Vec::new(), entries: Vec::new(), batches: None };
+        let mut sizes = Vec::new();
+        let sections = sections.inspect(|(key, batch)| sizes.push((*key, self.stored_size(batch))));
+        self.on_disk(|disk| disk.seal_each(&file.name(), sections)?.publish(Durability::Scratch))?;
+        for (key, bytes) in sizes {
+            file.entries.push(Entry { key, bytes: Some(bytes?) });
+        }
+        file.key_runs = key_runs(&file.entries, |entry| entry.key);
+        let bytes = file.entries.iter().filter_map(|entry| entry.bytes).sum();
         self.files.lock().unwrap().entry(id.kind).or_default().insert(id.index, Arc::new(file));
         Ok(bytes)
     }

@@ -472,7 +472,16 @@ impl Files for Attempt<'_> {
     }
 
     fn write(&self, kind: Kind, sections: Vec<(u32, RecordBatch)>) -> Result<()> {
-        if sections.is_empty() || !self.wants(kind) { Ok(()) } else { self.write_sections(kind, &sections) }
+        self.write_each(kind, &mut sections.into_iter())
+    }
+
+    fn write_each(&self, kind: Kind, sections: &mut dyn Iterator<Item = (u32, RecordBatch)>) -> Result<()> {
+        let mut sections = sections.peekable();
+        if !self.wants(kind) || sections.peek().is_none() {
+            Ok(())
+        } else {
+            self.write_sections(kind, sections)
+        }
     }
 
     fn create(&self, kind: Kind) -> Result<Box<dyn Write + Send + '_>> {

@@ -42,16 +42,25 @@ fn durability(kind: Kind) -> Durability {
 }
 
 impl Attempt<'_> {
-    pub(super) fn write_sections(&self, kind: Kind, sections: &[(u32, RecordBatch)]) -> Result<()> {
-        let sealed = self.worker.folder.seal_sections(&self.output_name(kind)?, sections);
+    pub(super) fn write_sections(
+        &self,
+        kind: Kind,
+        sections: impl Iterator<Item = (u32, RecordBatch)>,
+    ) -> Result<()> {
+        let (mut keys, is_shuffled) = (BTreeMap::new(), self.assignment.shuffled.contains(&kind));
+        let sections = sections.inspect(|(key, batch)| {
+            self.note_advance();
+            if is_shuffled {
+                let bytes = batch
+                    .columns()
+                    .iter()
+                    .map(|column| column.to_data().get_slice_memory_size().unwrap_or(0));
+                *keys.entry(*key).or_default() += bytes.sum::<usize>() as u64;
+            }
+        });
+        let sealed = self.worker.folder.seal_each(&self.output_name(kind)?, sections);
         let sealed = sealed.map_err(|error| self.cannot_store(error))?;
         self.note_advance();
-        let mut keys = BTreeMap::new();
-        for (key, batch) in sections.iter().filter(|_| self.assignment.shuffled.contains(&kind)) {
-            let bytes =
-                batch.columns().iter().map(|column| column.to_data().get_slice_memory_size().unwrap_or(0));
-            *keys.entry(*key).or_default() += bytes.sum::<usize>() as u64;
-        }
         self.outputs.lock().unwrap().sealed.push((kind, sealed, keys));
         Ok(())
     }

@@ -73,7 +73,7 @@ pub enum Kind {
     SegmentMatches,
     /// The radii of one part's points, after the search at home.
     PartRadii,
-    /// The result rows of a shard's excess duplicates.
+    /// The result rows of a shard's excess duplicates, or of its queries that lie in knots.
     RepeatRows,
     /// The radii of a whole segment's points, after the search at home.
     HomeRadii,

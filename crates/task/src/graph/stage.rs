@@ -24,7 +24,7 @@ pub enum Stage {
     Scan,
     /// Chooses pivots and regions, and forecasts.
     Plan,
-    /// Sends each point of a shard to its region, and each id to its bucket.
+    /// Sends each point of a shard to its region, and each id to its bucket. It answers the queries that lie in knots.
     Route,
     /// Fails the job if an id appears twice, or finds the ids' fingerprints that collide.
     CheckIds,

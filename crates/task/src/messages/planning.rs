@@ -2,6 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
+use super::Knot;
 use crate::channel::{Channel, raw};
 use crate::{Kind, Layout};
 
@@ -23,9 +24,10 @@ pub const SURVEY: Channel<JoinedSample> = Channel::new(Kind::Survey);
 pub struct JoinedSample {
     /// The sampled vectors.
     pub sample: Vectors,
-    /// How many of the probes were drawn at random. The others follow them, and are copies of later rows.
+    /// How many of the probes were drawn at random from the points. The others follow them, and are copies of later
+    /// rows, or in a job with queries are drawn from those.
     pub random_probes: usize,
-    /// The share of the job's points that each probe stands for.
+    /// The share of the result's rows that each probe stands for.
     #[serde(with = "raw")]
     pub shares: Vec<f32>,
     /// For each probe in turn, the same number of its nearest rows among the others, nearest first.
@@ -49,6 +51,8 @@ pub struct Probes {
     /// For each probe, the squared distance within which, by the sample, the dataset has enough points.
     #[serde(with = "raw")]
     pub limits: Vec<f32>,
+    /// The centres of the queries' [knots](Knot), row by row, in the input's own coordinates.
+    pub knot_centres: Vectors,
 }
 
 /// From `probe` to `limit`, under key 0.
@@ -70,6 +74,8 @@ pub struct Hits {
     pub directions: Vec<i8>,
     /// From `scan` only: the shard's least and greatest id, which tell how many bytes an id will take.
     pub id_range: [u64; 2],
+    /// From `scan` only: for each of [`Probes::knot_centres`], the shard's nearest points.
+    pub knots: Vec<Knot>,
 }
 
 /// From `limit` to `scan` and `plan`, under key 0.
@@ -103,10 +109,10 @@ pub struct EarlyDraft {
     pub later_factors: Vec<Option<f32>>,
 }
 
-/// From `plan` to every later task, under the key [`PlanBlock::TREE`] or [`PlanBlock::LAYOUT`].
+/// From `plan` to every later task, under the keys that [`PlanBlock`] names.
 pub const PLAN: Channel<PlanBlock> = Channel::new(Kind::Plan);
 
-/// One of the plan's two blocks. A task that needs only the second need not fetch the first.
+/// One of the plan's blocks. A task fetches only those that it needs.
 #[derive(Serialize, Deserialize)]
 pub enum PlanBlock {
     /// Where each point lives.
@@ -125,6 +131,10 @@ pub enum PlanBlock {
     Layout(Layout),
     /// The regions whose borders get no support, ascending. The block is absent if there are none.
     WithoutSupport(Vec<u32>),
+    /// With queries only: how many of its parts each region uses.
+    QueryParts(Vec<u32>),
+    /// The points from which shards answer their knots of queries. The block is absent if there are none.
+    Knots(Vec<Knot>),
 }
 
 impl PlanBlock {
@@ -134,6 +144,10 @@ impl PlanBlock {
     pub const LAYOUT: u32 = 1;
     /// The key of [`PlanBlock::WithoutSupport`].
     pub const WITHOUT_SUPPORT: u32 = 2;
+    /// The key of [`PlanBlock::QueryParts`].
+    pub const QUERY_PARTS: u32 = 3;
+    /// The key of [`PlanBlock::Knots`].
+    pub const KNOTS: u32 = 4;
 }
 
 /// How a node of the plan's tree chooses a child for a vector `x`.

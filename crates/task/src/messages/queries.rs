@@ -5,6 +5,22 @@ use serde::{Deserialize, Serialize};
 use crate::Kind;
 use crate::channel::{Channel, raw};
 
+/// The points that are nearest to the centre of many queries. `kestrel_partition` proves which lists follow from them.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Knot {
+    /// That centre.
+    #[serde(with = "raw")]
+    pub centre: Vec<f32>,
+    /// The squared distance and the id of the first point that is left out. The distance is infinite if none is.
+    pub horizon: (f64, u64),
+    /// The ids of the points before it.
+    #[serde(with = "raw")]
+    pub ids: Vec<u64>,
+    /// Their vectors, row by row.
+    #[serde(with = "raw")]
+    pub coords: Vec<f32>,
+}
+
 /// From the `route` of a shard of queries to `check-query-ids`, keyed by bucket.
 pub const QUERY_IDS: Channel<QueryIds> = Channel::new(Kind::QueryIds);
 
@@ -26,7 +42,7 @@ pub struct Queries {
     pub coords: Vec<f32>,
 }
 
-/// From `query-home` to the `query-remote` of the same part of each region nearby, keyed by that part.
+/// From `query-home` to the `query-remote` of each region nearby, keyed by part.
 pub const REMOTE_QUERIES: Channel<RemoteQueries> = Channel::new(Kind::RemoteQueries);
 
 /// Queries whose balls touch the receiving region.
