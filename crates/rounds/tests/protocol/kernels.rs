@@ -8,6 +8,7 @@ use kestrel_task::{JobSpec, Scoring, Stage};
 use xxhash_rust::xxh3::Xxh3;
 
 use crate::job::{File, Job, deal, spec};
+use crate::queries::job_with_a_bot;
 use crate::scouts::{assert_leads_change_nothing, scouted_shape};
 use crate::shapes::{Random, SHAPES, Shape};
 
@@ -61,6 +62,10 @@ fn print_fingerprints() {
             .disk
             .iter()
             .for_each(|(id, file)| println!("= {seed} {id} {}", fingerprint(file)));
+    }
+    for (shape, parts) in SHAPES.into_iter().zip([None, Some(3)].into_iter().cycle()) {
+        let job = job_with_a_bot(shape, 24, parts);
+        job.disk.iter().for_each(|(id, file)| println!("= queries {shape:?} {id} {}", fingerprint(file)));
     }
     for kind in &listed {
         assert!(kinds.contains(kind), "no job here writes {kind:?}");

@@ -7,6 +7,7 @@ mod groups;
 mod ids;
 mod job;
 mod kernels;
+mod queries;
 mod scouts;
 #[path = "../../../search/tests/shapes/mod.rs"]
 mod shapes;
