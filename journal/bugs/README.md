@@ -25,6 +25,8 @@ The entries go by component. Within each, those that lost data, gave a wrong ans
 
 ## The planner
 
+- [The plan of a job of queries never read a query](queries-were-never-read-by-the-plan.md)
+- [A new bot among the queries left one node running](new-bot-among-queries.md)
 - [On whole numbers and categories, a job copied three times its forecast](forecast-missed-exact-ties.md)
 - [Planning for wide vectors outgrew `--memory`](probes-outgrew-memory.md)
 - [The planner's sample outgrew a small `--memory`](sample-outgrows-memory.md)

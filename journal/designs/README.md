@@ -40,6 +40,8 @@ Each entry records one decision: the problem, the options with their numbers, th
 | [forecast](forecast.md) | Can replication be known before any point moves? | Yes, by counting what a few thousand probes would send, given their true neighbours. | Yes. It also has the planner's rule. |
 | [equal-work](equal-work.md) | Can the plan even out the regions, and why was its forecast low? | Charge each region for its own crossings, and keep the probes out of the descent. | By counts and a model. |
 | [one-region-for-each-node](one-region-for-each-node.md) | How is connected data cut for 400 nodes? | By one diagram, whose walls move to where few balls cross. | Yes, but [forecast](forecast.md) replaced its model of bytes. |
+| [plans-for-queries](plans-for-queries.md) | How is a job of queries planned for any kind of day? | By probes that are drawn from the queries, with parts counted for each region. | Yes. |
+| [knots](knots.md) | How can a new bot leave no straggler? | The plan carries the points nearest to it, and shards answer from those. | Yes. |
 | [forecast-on-spoilt-data](forecast-on-spoilt-data.md) | How is replication forecast with outliers and sentinels? | By counting what wide balls cost, with a margin for the measured error. | Yes. |
 
 ## The search inside a region
