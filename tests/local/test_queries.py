@@ -6,7 +6,6 @@ import pytest
 from kestrel.core.options import JobOptions
 from kestrel.io import inputs
 from kestrel.runtime import local
-
 from test_exact import SHAPES, assert_exact, distinct_ids, without_zero_vectors
 from test_memory import cloud, run
 
