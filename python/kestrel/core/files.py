@@ -119,13 +119,21 @@ def _copy_attributes(source: Path, target: int) -> None:
     """Access lists and labels are among them, and a new file may have inherited others from its folder."""
     if not hasattr(os, "listxattr"):
         raise OSError(errno.ENOTSUP, "Python reads a file's attributes only on Linux")
-    wanted, inherited = (
-        {name: os.getxattr(file, name) for name in os.listxattr(file)} for file in (source, target)
-    )
+    wanted, inherited = _attributes(source), _attributes(target)
     for name in inherited.keys() - wanted.keys():
         os.removexattr(target, name)
     for name, value in wanted.items() - inherited.items():
         os.setxattr(target, name, value)
+
+
+def _attributes(file: Path | int) -> dict[str, bytes]:
+    try:
+        names = os.listxattr(file)
+    except OSError as error:
+        if error.errno not in _NOT_OFFERED:
+            raise
+        return {}  # Its file system has none.
+    return {name: os.getxattr(file, name) for name in names}
 
 
 def _try_replacing(path: Path, data: bytes) -> bool:

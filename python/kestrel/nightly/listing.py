@@ -22,6 +22,8 @@ from kestrel.results.reader import kept_names
 WORST_ROWS = 3
 #: They are chosen among so many times as many of the listed cards' worst rows, so a bot's card may leave another fewer.
 _ROWS_READ_PER_WORST = 8
+#: Amounts with more decimal places are added as floats.
+_PLACES_MAX = 8
 
 
 class Listing:
@@ -78,14 +80,14 @@ class Listing:
         place_of = {pick.card: place for place, pick in enumerate(self.picks)}
         values = {"place": pa.array(map(place_of.get, cards_in(found[self.by])), pa.int64())}
         sums: dict[str, tuple[Any, ...]] = {"day_rows": ([], "count_all")}
+        scale = None
         if self.amount:
-            is_half = found[self.amount].type == pa.float16()
-            values["amount"] = found[self.amount].cast(pa.float32()) if is_half else found[self.amount]
+            values["amount"], scale = _addable(found[self.amount])
             sums["day_amount"] = "amount", "sum"
         # The order of a sum of floats must not depend on which node answers first.
         table = pa.table(values).take(pc.sort_indices(found["id"]))
         totals = table.group_by("place", use_threads=False).aggregate(list(sums.values())).sort_by("place")
-        columns = map(_without_noise, totals.drop_columns("place").columns)
+        columns = [_without_noise(column, scale) for column in totals.drop_columns("place").columns]
         return dict(zip(map(self.name, sums), columns, strict=True))
 
     def _worst_rows(self) -> tuple[np.ndarray, np.ndarray]:
@@ -139,10 +141,31 @@ class Listing:
         return table
 
 
-def _without_noise(sums: pa.ChunkedArray) -> pa.ChunkedArray:
-    """Adding floats spoils their last digits, so that 302.68 would be listed as 302.6799999999999."""
+def _addable(amounts: pa.ChunkedArray) -> tuple[pa.ChunkedArray, int | None]:
+    """Floats as they are written, and if they have few decimal places, times the power of ten that makes them whole.
+
+    Whole numbers add up exactly, where 19.99 and -19.98 would give 0.00999999999999801.
+    """
+    if not pa.types.is_floating(amounts.type):
+        return amounts, None
+    if amounts.type != pa.float64():
+        amounts = amounts.cast(pa.float32()).cast(pa.string()).cast(pa.float64())
+    finite = amounts.filter(pc.is_finite(amounts)).to_numpy()
+    for scale in (10**places for places in range(_PLACES_MAX + 1)):
+        if (
+            np.abs(finite).max(initial=0) < 2**53 / scale
+            and (np.rint(finite * scale) / scale == finite).all()
+        ):
+            return pc.round(pc.multiply(amounts, scale)), scale
+    return amounts, None
+
+
+def _without_noise(sums: pa.ChunkedArray, scale: int | None) -> pa.ChunkedArray:
+    """Undoes the `scale` of `_addable`. Without one, adding has spoilt the last digits of floats."""
     if not pa.types.is_floating(sums.type):
         return sums
+    if scale:
+        return pc.divide(sums, scale)
     return pa.chunked_array([[each and float(f"{each:.13g}") for each in sums.to_pylist()]], sums.type)
 
 

@@ -15,7 +15,7 @@ from kestrel.cluster.storage.results import JobResult
 from kestrel.core.csv_lines import csv_lines
 from kestrel.nightly import coverage, drift, page, views
 from kestrel.nightly.listing import Listing
-from kestrel.nightly.reports import Record, Reports
+from kestrel.nightly.reports import Lists, Record, Reports
 from kestrel.nightly.settings import Settings
 from kestrel.nightly.sizes import Sizes
 
@@ -25,6 +25,8 @@ class Jobs(NamedTuple):
 
     window: JobResult
     past: JobResult | None
+    #: Those of the day's own batches.
+    contents: coverage.Contents
 
 
 def make(
@@ -34,10 +36,11 @@ def make(
     jobs: Jobs,
     sizes: Sizes,
     frozen: Mapping[str, Any],
+    known: Lists,
     warn: Callable[[str], None],
-) -> str:
-    """Returns the name of the list's file."""
-    window, past = jobs
+) -> str | None:
+    """Returns the name of the list's file, or None if another night has added to the `known` lists meanwhile."""
+    window, past, contents = jobs
     picks = views.choose(window, past, f"{day}*", settings.by, settings.top, frozen)
     listing = Listing(settings, window, past, f"{day}*", picks)
     lists = filter(None, map(reports.newest_list, (each for each in reports.days() if each < day)))
@@ -56,12 +59,12 @@ def make(
         "warnings": warnings,
         "release": _native.__version__,
         "model": window.report.get("model"),
-        "jobs": {job.record.job: job.report["digest"] for job in jobs if job is not None},
+        "jobs": {job.record.job: job.report["digest"] for job in (window, past) if job is not None},
         "batches": window.report["batches"],
     }
     for warning in warnings:
         warn(warning)
-    before = reports.folder / earlier[0]["file"] if earlier else None
+    before = page.earlier_list(reports.folder, earlier[0], settings.by) if earlier else None
     pq.write_table(
         listing.evidence.replace_schema_metadata({"kestrel.list": json.dumps(entry)}),
         evidence := io.BytesIO(),
@@ -71,4 +74,5 @@ def make(
         ".evidence.parquet": evidence.getvalue(),
     }
     cards = "".join(f"{line}\n" for line in csv_lines(listing.cards)).encode(errors="surrogateescape")
-    return reports.publish(day, cards, beside, entry | {"covered": coverage.covered_by(window)})
+    entry |= {"covered": coverage.covered_by(window), "contents": contents}
+    return reports.publish(day, known, cards, beside, entry)

@@ -1,19 +1,22 @@
 """`DAY.html`: the cards, their amounts, the groups, and what has changed since the day before."""
 
+import contextlib
 import csv
 import itertools
 from collections import Counter
 from collections.abc import Sequence
 from pathlib import Path
+from typing import NamedTuple
 
 import pyarrow as pa
 import pyarrow.compute as pc
+import pyarrow.parquet as pq
 
 from kestrel.cluster.storage.results import JobResult
 from kestrel.core.text import from_cell, short_number
 from kestrel.nightly.listing import Listing
 from kestrel.nightly.reports import Record
-from kestrel.nightly.views import PAST, WINDOW
+from kestrel.nightly.views import PAST, WINDOW, cards_in
 from kestrel.report import findings, page_of
 from kestrel.report.markup import Markup, section, table, tag
 
@@ -22,18 +25,35 @@ _REASONS = findings.REASONS | {"new": "repeats something new"}
 _NEIGHBOURS = {WINDOW: "in the window", PAST: "on earlier days"}
 
 
-def cards_of(path: Path) -> list[str]:
-    """The first column of a list."""
-    with open(path, newline="", encoding="utf-8-sig", errors="replace") as file:
-        try:
-            return [from_cell(row[0]) for row in itertools.islice(csv.reader(file), 1, None) if row]
-        except csv.Error:  # Somebody has edited it, and that must not cost the next day its list.
-            return []
+class EarlierList(NamedTuple):
+    """The latest list of an earlier day."""
+
+    name: str
+    cards: list[str]
 
 
-def render(day: object, listing: Listing, window: JobResult, entry: Record, before: Path | None) -> str:
-    """`entry` is the list's in its record, and `before` is the latest list of an earlier day."""
-    earlier = cards_of(before) if before else []
+def earlier_list(folder: Path, entry: Record, by: str) -> EarlierList | None:
+    """Its cards come from its file, or if that was taken away or spoilt, from its evidence. None if neither can be read."""
+    path = folder / entry["file"]
+    with (
+        contextlib.suppress(OSError, csv.Error),
+        open(path, newline="", encoding="utf-8-sig", errors="replace") as file,
+    ):
+        rows = itertools.islice(csv.reader(file), 1, None)
+        return EarlierList(path.name, [from_cell(row[0]) for row in rows if row])
+    with contextlib.suppress(OSError, KeyError, pa.ArrowException):
+        evidence = pq.read_table(path.with_suffix(".evidence.parquet"))
+        # The fourth column is the rank, whatever it is called beside the kept ones.
+        cards = cards_in(evidence[by].filter(pc.equal(evidence.column(3), 0)))
+        return EarlierList(path.name, list(dict.fromkeys(card or "" for card in cards)))
+    return None
+
+
+def render(
+    day: object, listing: Listing, window: JobResult, entry: Record, before: EarlierList | None
+) -> str:
+    """`entry` is the list's in its record."""
+    earlier = before.cards if before else []
     known, cards = set(earlier), [pick.card or "" for pick in listing.picks]
     is_new = [card not in known for card in cards]
     batches = entry["batches"]
@@ -128,9 +148,9 @@ def _neighbours(listing: Listing, evidence: pa.Table, at: int) -> Markup:
     return table(["Neighbour", "Distance", *listing.kept_names, "Id"], rows, numeric=[1])
 
 
-def _changes(cards: list[str], earlier: list[str], before: Path | None) -> Markup:
+def _changes(cards: list[str], earlier: list[str], before: EarlierList | None) -> Markup:
     if not before:
-        return section("changes", "Since yesterday", "No earlier day of the window has a list.")
+        return section("changes", "Since yesterday", "No earlier day's list is at hand.")
     known, now = set(earlier), set(cards)
     kinds = {
         "New": [card for card in cards if card not in known],

@@ -5,9 +5,10 @@ import itertools
 import os
 import time
 import warnings
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Sequence
 from datetime import date, datetime, timedelta
 from functools import partial
+from pathlib import Path
 from typing import NamedTuple, TypeVar
 
 from kestrel import _native
@@ -17,15 +18,15 @@ from kestrel.cluster.catalog.manifest import Batch
 from kestrel.cluster.config import Config
 from kestrel.cluster.jobs.expiry import expire
 from kestrel.cluster.jobs.starting import Request
-from kestrel.cluster.restore import gate
+from kestrel.cluster.restore import completeness, gate
 from kestrel.cluster.storage.results import JobResult
 from kestrel.core import extras
 from kestrel.core.batch_order import date_of
-from kestrel.errors import JobFailedError, KestrelError, StorageError, UnavailableError
+from kestrel.errors import InputError, JobFailedError, KestrelError, StorageError, UnavailableError
 from kestrel.nightly import calendar, coverage, lists, searches
 from kestrel.nightly.clock import Clock
 from kestrel.nightly.feeds import Feeds
-from kestrel.nightly.reports import Record, Reports
+from kestrel.nightly.reports import Lists, Record, Reports
 from kestrel.nightly.settings import Settings, parse_day
 from kestrel.nightly.sizes import Sizes
 
@@ -57,7 +58,12 @@ def night(
     day, settings = calendar.today() if day is None else parse_day(day), Settings.load(config)
     if settings.backups:
         extras.require("cluster", "a night with `backups`")
-    return _Night(settings, Config.load(cluster or settings.cluster), day, voice or Voice()).run()
+    loaded = Config.load(cluster or settings.cluster)
+    if settings.backups and loaded.settings.etcd_endpoints:
+        raise InputError(
+            f"this cluster uses your own etcd: remove `backups` from {settings.path}, and back it up with etcd's own tools"
+        )
+    return _Night(settings, loaded, day, voice or Voice()).run()
 
 
 class _Night:
@@ -67,16 +73,20 @@ class _Night:
         self._started, self._warnings = datetime.now().astimezone(), list[str]()
         #: What is wrong with earlier days. It fails the night, but only at its end.
         self._faults: dict[date, KestrelError] = {}
-        self._is_verified = False
 
     def run(self) -> Record:
-        with self._reports.locked(self._voice.note):
+        recent = [self._reports.log(day) for day in self._reports.days()[: self._settings.job_days]]
+        firsts = filter(None, (record.get("first_day") for record in recent))
+        #: The days before this one have expired at some time, though a longer window may bring them back.
+        self._expired_before = max(map(date.fromisoformat, firsts), default=date.min)
+        self._clock = Clock(recent, self._settings.due(self._started), self._voice.show, self._warn)
+        with self._clock.ticking(), self._reports.locked(self._voice.note, self._warn):
             self._days, self._expired = self._window()
-            recent = [self._reports.read(day) for day in self._reports.days()[: self._settings.job_days]]
-            self._clock = Clock(recent, self._settings.due(self._started), self._voice.show, self._warn)
+            # What earlier nights left is taken over before this one writes its log or changes a batch.
+            self._reports.recover()
+            self._adopt_lists()
             try:
-                with self._clock.ticking():
-                    self._steps()
+                self._steps()
                 if self._faults:
                     raise list(self._faults.values())[-1]
             except Exception as error:
@@ -100,9 +110,15 @@ class _Night:
         usual = (each["rows"] for each in older if not each.get("is_short", True))
         return days, list(itertools.islice(usual, settings.days))[::-1]
 
+    def _adopt_lists(self) -> None:
+        live = self._batches()
+        for day in (*self._days.earlier, self._day):
+            coverage.adopt(self._reports, day, live, day < self._expired_before, self._contents)
+
     def _steps(self) -> None:
         settings, day = self._settings, self._day
         with self._step("expire") as step:
+            self._patiently(self._require_no_orphans)
             # Room is made first, so that full disks cannot stop every later night. Only a current night may drop all.
             before = day - timedelta(settings.days - 1), day - timedelta(settings.job_days - 1)
             is_current = day >= calendar.today() - timedelta(1)
@@ -111,59 +127,114 @@ class _Night:
             )
         with self._step("ingest") as step:
             step["detail"] = [f"added batch {each}" for each in self._ingest()]
+        known = self._reports.lists(day)
         with self._step("search") as step:
-            window = self._search(searches.of_window(settings, self._days.first, day), step)
+            # The job of a day that has its list may stay as it is, unless it shows that the day has gained rows.
+            request = self._request(day)
+            window = self._search(request, step, is_exact=not known.entries)
+            if (is_due := self._is_due(day, known, window)) and step["outcome"] == "kept" and known.entries:
+                step["outcome"] = "running"
+                window = self._search(request, step)
             step["detail"] = searches.frozen_counts(window)
-            covered = coverage.covered_by(window)
-            read = [batch for batch in self._batches() if batch.folder in set(window.report["batch_folders"])]
-            sizes = Sizes(settings, self._expired, read, window.rows.batches.left_out.counts())
-        is_due = partial(coverage.needs_list, self._reports, first=self._days.first, now=covered)
-        if is_due(day):
-            with self._step("search-past") as step:
-                sizes.require_enough(day)
-                past = self._search_past(day, window, read, step)
-            with self._step("verify"):
-                self._verify(window, past)
-            with self._step("list") as step:
-                step["detail"] = [self._list(day, lists.Jobs(window, past), sizes)]
+            sizes = Sizes(
+                settings, self._expired, self._read_by(window), window.rows.batches.left_out.counts()
+            )
+        if is_due:
+            self._list(day, known, request, window, sizes, self._step)
         with self._step("catch-up") as step:
             for earlier in self._days.earlier:
-                has_rows = earlier in sizes.rows
-                if (
-                    (has_rows or settings.feed_of(earlier).exists())
-                    and earlier not in self._faults
-                    and is_due(earlier)
-                ):
-                    with self._noting_faults(earlier):
-                        sizes.require_enough(earlier)
-                        if has_rows:
-                            self._verify(window, past := self._search_past(earlier, window, read, {}))
-                            step.setdefault("detail", []).append(
-                                self._list(earlier, lists.Jobs(window, past), sizes)
-                            )
+                with self._noting_faults(earlier):
+                    self._catch_up(earlier, window, sizes, step)
         if folder := settings.backups:
             with self._step("backup"):
-                from kestrel.cluster.restore.backup import backup  # It alone needs an extra.
+                self._back_up(folder)
 
-                folder.mkdir(parents=True, exist_ok=True)
-                self._patiently(lambda _: backup(self._config, folder / f"{day}.etcd"))
+    def _require_no_orphans(self, catalog: etcd.Etcd) -> None:
+        """After a restore no job could run, and the orphans' feeds would be ingested again."""
+        completeness.check_job_id(catalog, self._settings.job_of(self._day))
+        completeness.check_dataset(catalog, self._settings.dataset)
 
     def _ingest(self) -> list[date]:
-        live, added = self._batches(), []
-        for day in (*self._days.earlier, self._day):
-            coverage.adopt_foreign_lists(self._reports, day, live)
+        added = []
         feeds = Feeds(self._settings, self._config, self._reports, self._days, self._expired, self._warn)
         for day in self._patiently(feeds.in_order):
             with self._noting_faults(day):
                 added += [day] * self._patiently(partial(feeds.take, day=day))
                 _native.failpoint("night.after_feed")
+        if any(day < self._expired_before for day in added):
+            self._adopt_lists()
         if not self._reports.newest_list(self._day):
             Sizes(self._settings, self._expired, self._batches()).require_enough(self._day)
         return added
 
-    def _search(self, request: Request, step: Record) -> JobResult:
+    def _catch_up(self, day: date, latest: JobResult, sizes: Sizes, step: Record) -> None:
+        """Lists an earlier day from its own jobs, if the night's job `latest` shows that it is due."""
+        settings, known = self._settings, self._reports.lists(day)
+        if day not in sizes.rows and not settings.feed_of(day).exists():
+            if min(sizes.rows, default=day) < day and not known.entries and day not in settings.allow_short:
+                self._warn(f"{day} has had no feed {settings.feed_of(day)}, and so has no list")
+        elif day not in self._faults and self._is_due(day, known, latest):
+            sizes.require_enough(day)
+            if day in sizes.rows:
+                own: Record = {}
+                window = self._search(request := self._request(day), own)
+                self._list(day, known, request, window, sizes, lambda _: contextlib.nullcontext(own))
+                step.setdefault("detail", []).extend(own["detail"])
+                if (
+                    self._day - day
+                ).days >= settings.job_days:  # Or a first night would hold a month of results.
+                    self._patiently(partial(searches.delete, main=request))
+
+    def _list(
+        self,
+        day: date,
+        known: Lists,
+        request: Request,
+        window: JobResult,
+        sizes: Sizes,
+        step_of: Callable[[str], contextlib.AbstractContextManager[Record]],
+    ) -> None:
+        """Runs the day's second job beside the `window` that `request` gave, verifies both, and commits their list."""
+        settings, read = self._settings, self._read_by(window)
+        with step_of("search-past") as step:
+            sizes.require_enough(day)
+            left_out = window.rows.batches.left_out.counts(only_repeats=False)
+            days = {date_of(batch.name) or date.min for batch in read if batch.points > left_out[batch.name]}
+            past = None
+            if day in days and min(days) < day:
+                past = self._search(searches.of_past(request), step)
+            else:
+                step["outcome"] = "skipped"
+        with step_of("verify"):
+            for result in [window] if past is None else [window, past]:
+                self._patiently(partial(searches.verify, self._config, result=result))
+
+        def make(catalog: etcd.Etcd) -> str | None:
+            own = [batch for batch in read if date_of(batch.name) == day]
+            jobs = lists.Jobs(window, past, coverage.contents_of(catalog, settings.dataset, own))
+            frozen = searches.frozen(settings, catalog)
+            return lists.make(settings, self._reports, day, jobs, sizes, frozen, known, self._warn)
+
+        with step_of("list") as step:
+            # Another night may commit first, with all the rows that this one has or with fewer.
+            while not (name := self._patiently(make)):
+                if not self._is_due(day, known := self._reports.lists(day), window):
+                    name = known.entries[-1]["file"]
+                    break
+            step["detail"] = [f"listed {day} in {self._reports.folder / name}"]
+
+    def _is_due(self, day: date, known: Lists, window: JobResult) -> bool:
+        first = max(self._days.first, self._expired_before)
+        return coverage.is_due(day, known, first, window, self._batches, self._contents)
+
+    def _request(self, day: date) -> Request:
+        request = searches.of_window(self._settings, self._days.first, day)
+        return self._patiently(partial(searches.without_frozen, self._settings, request=request))
+
+    def _search(self, request: Request, step: Record, is_exact: bool = True) -> JobResult:
         step["job"] = request.job_id
-        if (kept := self._patiently(partial(searches.current, self._config, request=request))) is not None:
+        kept = self._patiently(partial(searches.kept, self._config, request=request, is_exact=is_exact))
+        if kept is not None:
             step["outcome"] = "kept"
             return kept
         ahead: set[str] = set()
@@ -173,9 +244,7 @@ class _Night:
                 ahead.add(job)
                 self._voice.note(f"queued behind job {job}")
 
-        run = partial(
-            searches.run, self._settings, self._config, on_progress=self._clock.hear, on_queued=wait_behind
-        )
+        run = partial(searches.run, self._config, on_progress=self._clock.hear, on_queued=wait_behind)
         report = (result := self._patiently(partial(run, request=request))).report
         repeats = (count := report.get("rows_left_out")) and not request.options.queries_batch
         left_out = repeats and f"left out {count:,} of the window's rows, whose id or key an older batch has"
@@ -183,26 +252,21 @@ class _Night:
             self._warn(f"job {request.job_id}: {warning}")
         return result
 
-    def _search_past(self, day: date, window: JobResult, read: list[Batch], step: Record) -> JobResult | None:
-        """None unless the main job had rows both of that day and from before it."""
-        left_out = window.rows.batches.left_out.counts(only_repeats=False)
-        days = {date_of(batch.name) or date.min for batch in read if batch.points > left_out[batch.name]}
-        if day in days and min(days) < day:
-            return self._search(searches.of_past(self._settings, self._days.first, day), step)
-        step["outcome"] = "skipped"
-        return None
+    def _back_up(self, folder: Path) -> None:
+        """A day that is run again gets another file, since the first may be the last from before a mistake."""
+        from kestrel.cluster.restore.backup import backup  # It alone needs an extra.
 
-    def _verify(self, window: JobResult, past: JobResult | None) -> None:
-        for result in [window] * (not self._is_verified) + ([] if past is None else [past]):
-            self._patiently(partial(searches.verify, self._config, result=result))
-        self._is_verified = True
+        folder.mkdir(parents=True, exist_ok=True)
+        marks = itertools.chain([""], (f".{number}" for number in itertools.count(2)))
+        file = next(each for mark in marks if not (each := folder / f"{self._day}{mark}.etcd").exists())
+        self._patiently(lambda _: backup(self._config, file))
 
-    def _list(self, day: date, jobs: lists.Jobs, sizes: Sizes) -> str:
-        def make(catalog: etcd.Etcd) -> str:
-            frozen = searches.frozen(self._settings, catalog)
-            return lists.make(self._settings, self._reports, day, jobs, sizes, frozen, self._warn)
+    def _read_by(self, job: JobResult) -> list[Batch]:
+        folders = set(job.report["batch_folders"])
+        return [batch for batch in self._batches() if batch.folder in folders]
 
-        return f"listed {day} in {self._reports.folder / self._patiently(make)}"
+    def _contents(self, batches: Sequence[Batch]) -> coverage.Contents:
+        return self._patiently(partial(coverage.contents_of, dataset=self._settings.dataset, batches=batches))
 
     def _batches(self) -> list[Batch]:
         return self._patiently(partial(datasets.batches_so_far, dataset=self._settings.dataset))

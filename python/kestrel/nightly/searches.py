@@ -1,5 +1,6 @@
 """A night's two kinds of job: its whole window against itself, and one day against the days before it."""
 
+import contextlib
 import dataclasses
 from collections.abc import Callable
 from datetime import date
@@ -16,6 +17,7 @@ from kestrel.cluster.storage.results import JobResult
 from kestrel.cluster.verify import service
 from kestrel.core.options import JobOptions
 from kestrel.core.units import format_count
+from kestrel.errors import JobFailedError
 from kestrel.io.value_list import read_values
 from kestrel.nightly.settings import Settings
 from kestrel.verify.check import Effort
@@ -30,11 +32,10 @@ def of_window(settings: Settings, first: date, day: date) -> starting.Request:
     )
 
 
-def of_past(settings: Settings, first: date, day: date) -> starting.Request:
-    """The day's rows as queries."""
-    main, options = (
-        of_window(settings, first, day),
-        JobOptions(settings.k, on_repeat="first", queries_batch=f"{day}*"),
+def of_past(main: starting.Request) -> starting.Request:
+    """The rows of the main job's last day as queries, without the same frozen cards."""
+    options = JobOptions(
+        main.options.k, on_repeat="first", queries_batch=f"{main.window.until}*", without=main.options.without
     )
     return dataclasses.replace(main, job_id=f"{main.job_id}.past", options=options)
 
@@ -58,46 +59,82 @@ def frozen_counts(result: JobResult) -> list[str]:
     ]
 
 
-def current(config: Config, etcd: Etcd, request: starting.Request) -> JobResult | None:
-    """The job's result, if it has the window's batches and can be read.
+def without_frozen(settings: Settings, etcd: Etcd, request: starting.Request) -> starting.Request:
+    """The job without the rows of the cards that are frozen now, so that confirmed fraud vouches for nothing."""
+    return without.added_to(request, frozen(settings, etcd), without.column_types(etcd, request.dataset))
 
-    Cards that were frozen since are no reason to search again: most often they are those of the night's own list.
+
+def kept(config: Config, etcd: Etcd, request: starting.Request, is_exact: bool) -> JobResult | None:
+    """The job's result, if it can be read and is what the request would give.
+
+    A job that makes no list need not be `is_exact`. It may have other frozen cards, which most often are those of its
+    own list, another `k`, and days that have expired since.
     """
-    try:
-        job = records.find(etcd, request.job_id)
-    except NoSuchJob:
+    job = _find(etcd, request)
+    if not job or job.state != records.COMMITTED:
         return None
-    options = dataclasses.replace(request.options, without=job.options.get("without"))
-    if job.state != records.COMMITTED or client.differences(job, request.dataset, options):
+    free: dict[str, Any] = {} if is_exact else {name: job.options.get(name) for name in ("without", "k")}
+    if client.differences(job, request.dataset, dataclasses.replace(request.options, **free)):
         return None
-    report, since = (result := JobResult(config, etcd, job.id)).report, Window(since=request.window.since)
-    own = {
-        folder
-        for name, folder in zip(report["batches"], report["batch_folders"], strict=True)
-        if since.includes(name)
-    }
+    report = (result := JobResult(config, etcd, job.id)).report
+    since = Window() if is_exact else Window(since=request.window.since)
+    batches = zip(report["batches"], report["batch_folders"], strict=True)
+    own = {folder for name, folder in batches if since.includes(name)}
     if own != set(request.window.live_folders(etcd, request.dataset)):
         return None
-    return (
-        result
-        if check_folder(config.store_client(), etcd, job.folder, ONE_COPY).verdict is Verdict.YES
-        else None
-    )
+    finding = check_folder(config.store_client(), etcd, job.folder, ONE_COPY)
+    return result if finding.verdict is Verdict.YES else None
 
 
 def run(
-    settings: Settings,
     config: Config,
     etcd: Etcd,
     request: starting.Request,
     on_progress: Callable[[dict[str, Any]], None],
     on_queued: Callable[[str], None],
 ) -> JobResult:
-    """Runs the job without the frozen cards' rows, so that confirmed fraud vouches for nothing."""
-    request = without.added_to(request, frozen(settings, etcd), without.column_types(etcd, request.dataset))
-    job = starting.start(config.store_client(), etcd, request)
-    client.follow(etcd, job, config.settings.stall_seconds, on_progress, on_queued)
-    return JobResult(config, etcd, request.job_id)
+    """Runs the job, in the place of any of its id that has other options or other batches."""
+
+    def follow(job: records.Job) -> None:
+        client.follow(etcd, job, config.settings.stall_seconds, on_progress, on_queued)
+
+    def start_afresh() -> JobResult:
+        follow(starting.start(config.store_client(), etcd, request))
+        return JobResult(config, etcd, request.job_id)
+
+    if job := _find(etcd, request):
+        # Starting afresh replaces a job of other frozen cards or batches, but refuses any other difference.
+        options = dataclasses.replace(request.options, without=job.options.get("without"))
+        is_refused = client.differences(job, request.dataset, options)
+        if job.is_active and (
+            is_refused or options != request.options
+        ):  # Another night may be waiting for it.
+            with contextlib.suppress(JobFailedError):
+                follow(job)
+        if is_refused:
+            client.delete_exactly(etcd, job)
+    result = start_afresh()
+    if all(map(request.window.includes, result.report["batches"])):
+        return result
+    # Nor does it mind the days that have expired since the job began.
+    if (job := _find(etcd, request)) and job.folder == result.record.folder:
+        client.delete_exactly(etcd, job)
+    return start_afresh()
+
+
+def delete(etcd: Etcd, main: starting.Request) -> None:
+    """Deletes a day's two jobs."""
+    for job in filter(None, (_find(etcd, main), _find(etcd, of_past(main)))):
+        client.delete_exactly(etcd, job)
+
+
+def _find(etcd: Etcd, request: starting.Request) -> records.Job | None:
+    """A job of another dataset is none of this night's, and `starting` refuses its id."""
+    try:
+        job = records.find(etcd, request.job_id)
+    except NoSuchJob:
+        return None
+    return job if job.dataset == request.dataset else None
 
 
 def verify(config: Config, etcd: Etcd, result: JobResult) -> None:

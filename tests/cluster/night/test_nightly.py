@@ -186,7 +186,9 @@ def test_a_missed_day_is_listed_and_no_wrong_or_repeated_day_changes_anything(ri
     assert len(cards(f"{days_ago(2)}.csv")) == 50 and len(cards(f"{days_ago(2)}.late.csv")) == 70
 
     # Its ids are the next day's, whose rows are left out until it is dropped. That day is yet to be listed.
-    (rig.folder / f"reports/{days_ago(1)}.csv").unlink()
+    for name in (f"{days_ago(1)}.csv", f"{days_ago(1)}.json"):
+        (rig.folder / "reports" / name).unlink()
+    shutil.rmtree(rig.folder / "reports/.lists" / days_ago(1))
     rig.client.ingest("cards", parquet(rig, 5, 1000), batch=f"{days_ago(2)}.by-hand", keep="card_id")
     assert night(rig, days_ago(1)) == 0 and len(cards(f"{days_ago(2)}.late-2.csv")) == 75
     assert len(cards(f"{days_ago(2)}.late.csv")) == 70
@@ -320,7 +322,7 @@ def test_a_night_catches_up_on_what_failed_nights_left(rig):
     for _ in range(2):  # It is safe to repeat.
         assert night(rig) == 0
         assert [batch.name for batch in rig.client.batches("cards")] == kept
-        assert [job["id"] for job in main_jobs(rig)] == [days_ago(6), "1-trial", days_ago(0)]
+        assert [job["id"] for job in main_jobs(rig)] == [days_ago(6), "1-trial", days_ago(0), days_ago(2)]
         submitted.add(
             tuple(job["submitted"] for job in rig.client.jobs() if job["id"].startswith(days_ago(0)))
         )

@@ -86,7 +86,8 @@ class Bank:
     def restore(self, day: int) -> None:
         """Follows docs/recovery.md, as an operator who knows what was removed since the backup."""
         rig, wanted = self.rig, self._catalog()
-        rig.kestrel("restore", rig.folder / f"backups/{name_of(day)}.etcd", "--overwrite")
+        newest = max((rig.folder / "backups").glob(f"{name_of(day)}*.etcd"), key=os.path.getmtime)
+        rig.kestrel("restore", newest, "--overwrite")
         wait_for_workers(rig, len(rig.config.nodes))
         # This refuses the orphans whose places are taken, until those are removed again.
         rig.kestrel("orphans", "adopt", "--all", check=False)
