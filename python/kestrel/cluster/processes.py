@@ -43,9 +43,12 @@ _GATE = ("/bin/sh", "-c", 'read -r line && exec "$@" </dev/null', "sh")
 
 
 def environment(extra: Mapping[str, str] = {}) -> dict[str, str]:
-    """For a child process. It lacks etcd's variables, which are meant for another etcd, and would overrule or shadow flags."""
+    """For a child process. It lacks etcd's variables, which are meant for another etcd, and would overrule or shadow flags.
+
+    An empty value in `extra` takes a variable away."""
     is_foreign = re.compile(r"ETCD(CTL|UTL)?_(?!UNSUPPORTED_ARCH$)").match
-    return {name: value for name, value in os.environ.items() if not is_foreign(name)} | dict(extra)
+    own = {name: value for name, value in os.environ.items() if not is_foreign(name)} | dict(extra)
+    return {name: value for name, value in own.items() if value or name not in extra}
 
 
 def as_flags(options: dict[str, object]) -> list[str]:

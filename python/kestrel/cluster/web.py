@@ -5,6 +5,7 @@ from __future__ import annotations
 import contextlib
 import hmac
 import http.client
+import io
 import socket
 import socketserver
 import ssl
@@ -21,6 +22,8 @@ from kestrel.cluster.processes import ProcessRegistry
 from kestrel.errors import AccessDeniedError, KestrelError, UnavailableError
 
 BODY_BYTES_MAX = 1 << 20
+#: Of a request's first line and headers together, which are read before any token is looked at.
+HEAD_BYTES_MAX = 16 << 10
 #: How many requests with each token are served at once. Readers have their own turns, and so hold up no host.
 REQUESTS_MAX = 64
 #: How many of those the readers may have at work on one page, which may take the whole catalog into memory.
@@ -68,10 +71,38 @@ class _Strangers:
             self._addresses.pop(connection, None)
 
 
+class _Reader(io.BufferedReader):
+    """Only a request's head is read by lines. `http.server` would take 6 MB of those, and parse them in 40."""
+
+    room = 0
+
+    def readline(self, size: int | None = -1) -> bytes:
+        line = super().readline(self.room + 1)
+        self.room -= len(line)
+        if self.room < 0:
+            raise ConnectionAbortedError("the headers are too long")
+        return line
+
+    def skip(self, count: int) -> None:
+        """Reads a body without holding it. Closing with it unread could reset the connection, reply and all."""
+        while count and (piece := self.read(min(count, HEAD_BYTES_MAX))):
+            count -= len(piece)
+
+
 class _Handler(BaseHTTPRequestHandler):
     server: _Server
+    rfile: _Reader
     disable_nagle_algorithm = True
+    rbufsize = 0
     wbufsize = -1  # A short reply then leaves in one packet.
+
+    def setup(self) -> None:
+        super().setup()
+        self.rfile = _Reader(self.rfile)
+
+    def handle_one_request(self) -> None:
+        self.rfile.room = HEAD_BYTES_MAX
+        super().handle_one_request()
 
     def do_GET(self) -> None:
         status, text = self._answer()
@@ -98,13 +129,13 @@ class _Handler(BaseHTTPRequestHandler):
         if not length.isdecimal() or int(length) > BODY_BYTES_MAX:
             return 413, "the request is too large"
         if self.path == HEALTH_PATH and self.server.is_healthy:
-            self.rfile.read(int(length))
+            self.rfile.skip(int(length))
             return (200, "ok") if self.server.is_healthy() else (503, "not serving")
         offered = self.headers.get("Authorization", "").encode()
         known = (self.server.shared_turns if self.path in self.server.shared else self.server.turns).items()
         turns = next((own for header, own in known if hmac.compare_digest(offered, header)), None)
         if not turns:
-            self.rfile.read(int(length))  # Closing with it unread could reset the connection, reply and all.
+            self.rfile.skip(int(length))
             return 401, "the token is missing or wrong"
         self.server.strangers.remove(self.connection)
         if not turns.acquire(timeout=self.server.patience):

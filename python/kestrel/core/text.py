@@ -9,13 +9,16 @@ import pyarrow as pa
 #: Arrow raises these for text that is not UTF-8, years outside 1 to 9999, unknown zones, and nanoseconds without pandas.
 _UNFIT = ValueError, OverflowError
 
-#: What a spreadsheet begins a formula with, in both widths, after any of the marks that `as_cell` adds.
-_FORMULA = re.compile(r"'*\s*[-=+@\uff0d\uff1d\uff0b\uff20]")
+#: What a spreadsheet may pass over at the start of a cell, and the marks that `as_cell` adds.
+_LEAD = r"""(?:['"]|[^\S\r\n])*+"""
+#: What it begins a formula with, in both widths.
+_FORMULA = re.compile(_LEAD + r"[-=+@\uff0d\uff1d\uff0b\uff20]")
 #: A number, or one word such as a key in base64. Neither can call anything.
-_TOKEN = re.compile(r"'*\s*[-+@]([\d.,]*|(?=[^a-zA-Z_]*[a-zA-Z_])[\w.+/-]+=*)\s*")
-#: Where a spreadsheet may begin a cell. In many countries it splits any CSV at semicolons.
-_CELL_START = re.compile(r"(?<![^;])")
-_MARK = re.compile(r"'(?<![^;]')")
+_TOKEN = re.compile(_LEAD + r"[-+@]([\d.,]*|(?=[^a-zA-Z_]*[a-zA-Z_])[\w.+/-]+=*)\s*")
+#: Where a spreadsheet may begin a cell. In many countries it splits any CSV at semicolons, and then no quote
+#: keeps a line break in.
+_CELL_START = re.compile(r"(?<![^;\r\n])")
+_MARK = re.compile(r"'(?<![^;\r\n]')")
 
 
 def texts(column: pa.ChunkedArray) -> list[str]:

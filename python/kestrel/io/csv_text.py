@@ -3,7 +3,6 @@
 import csv
 import itertools
 import re
-import tempfile
 from collections.abc import Iterator, Sequence
 from functools import partial
 
@@ -11,6 +10,7 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
 
+from kestrel.core.scratch_folder import ScratchFolder
 from kestrel.errors import InputError
 
 #: What programs write for a number that is absent.
@@ -64,14 +64,14 @@ def split(path: str, lines: Iterator[str]) -> tuple[str, pa.Table, pa.ChunkedArr
         yield numbers, cells
 
     schema = pa.schema([("line", pa.int64()), *((name, pa.string()) for name in names)])
-    with tempfile.NamedTemporaryFile(prefix="kestrel-") as spool:
-        with pa.ipc.new_stream(spool.name, schema) as writer:
+    with ScratchFolder() as folder:
+        with pa.ipc.new_stream(spool := f"{folder}/cells", schema) as writer:
             for numbers, cells in blocks():
                 text = pc.utf8_trim_whitespace(pa.array(cells, pa.string()))
                 text = pc.if_else(pc.equal(text, ""), None, text)
                 columns = (text.take(np.arange(at, len(text), len(names))) for at in range(len(names)))
                 writer.write_batch(pa.record_batch([numbers, *columns], schema))
-        with pa.memory_map(spool.name) as mapped:
+        with pa.memory_map(spool) as mapped:
             table = pa.ipc.open_stream(mapped).read_all()
     if not any(names[1:]) and any(cells.null_count < len(cells) for cells in table.columns[2:]):
         raise InputError(f"{path} has one name over several columns; remove any title, and name each column")

@@ -7,7 +7,6 @@ join the pieces to a result's rows by id.
 import base64
 import contextlib
 import io
-import tempfile
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from pathlib import Path
 from typing import Self
@@ -19,6 +18,7 @@ import pyarrow.parquet as pq
 
 from kestrel import _native
 from kestrel.core.parallel import FILES_AT_ONCE, in_parallel
+from kestrel.core.scratch_folder import ScratchFolder
 from kestrel.errors import InputError, WrongResultError
 from kestrel.io import drift, keys
 from kestrel.io.columns import find, of_kept
@@ -303,7 +303,7 @@ class Aligned:
         memory: int = JOIN_MEMORY,
     ):
         """`ids` are those of the result's `count` rows, in order."""
-        self._folder = tempfile.TemporaryDirectory(prefix=".kestrel-", dir=scratch)
+        self._folder = ScratchFolder(".kestrel-", scratch)
         folder, dealer = Path(self._folder.name), _Dealer(memory)
 
         def numbered() -> Iterator[pa.Table]:

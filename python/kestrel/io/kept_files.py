@@ -2,11 +2,11 @@
 
 import contextlib
 import hashlib
-import tempfile
 from collections.abc import Iterable, Iterator
 from pathlib import Path
 from typing import TYPE_CHECKING, NamedTuple
 
+from kestrel.core.scratch_folder import ScratchFolder
 from kestrel.errors import InputError
 
 if TYPE_CHECKING:
@@ -139,7 +139,7 @@ def spooled(columns: "KeptColumns | None", id_offset: int) -> Iterator[KeptFiles
             ) from None
         return path, len(piece)
 
-    with tempfile.TemporaryDirectory(prefix="kestrel-") as folder:
+    with ScratchFolder() as folder:
         files = list(in_parallel(write, enumerate(columns.pieces()), 4))
         yield KeptFiles(types_of(columns.schema), files, columns.key or "")
 

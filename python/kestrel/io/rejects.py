@@ -4,7 +4,6 @@ import contextlib
 import csv
 import io
 import os
-import tempfile
 from collections.abc import Iterator, Mapping, Sequence
 from pathlib import Path
 from typing import Any
@@ -17,6 +16,7 @@ import pyarrow.parquet as pq
 from kestrel.core.files import write_for_user
 from kestrel.core.options import whole_number
 from kestrel.core.parallel import in_parallel
+from kestrel.core.scratch_folder import ScratchFolder
 from kestrel.core.text import as_cell, texts
 from kestrel.core.units import format_count
 from kestrel.errors import ConflictError, InputError
@@ -179,7 +179,7 @@ def as_ingested(
     batch_count = len(report["batches"])
     is_one = batch_count == 1 or (batch_count < len(paths) and not report.get("repeats"))
     good, count = list[str | os.PathLike[str]](), 0
-    with tempfile.TemporaryDirectory(prefix="kestrel-") as scratch:
+    with ScratchFolder() as scratch:
         for number, feed in enumerate([paths] if is_one else ([path] for path in paths)):
             try:
                 files = _judged(listing.local_files(feed), reading, keep)
@@ -210,7 +210,7 @@ def sifted(
         raise InputError(f"{rejects.path} would be part of the input; put the rejects elsewhere")
     with (
         copies.of_inputs(paths, reading[:2], keep) as local,
-        tempfile.TemporaryDirectory(prefix="kestrel-") as folder,
+        ScratchFolder() as folder,
     ):
         names = listing.local_files(local)
         files = _judged(names, reading, keep)

@@ -13,7 +13,6 @@ import os
 import re
 import secrets
 import stat
-import tempfile
 from collections.abc import Iterator
 from pathlib import Path
 
@@ -22,6 +21,7 @@ from kestrel.core.files import sync, sync_folders_above
 from kestrel.core.parallel import in_parallel
 from kestrel.core.private_folder import PrivateFolder
 from kestrel.core.result_format import ANSWER_FIELDS, REPORT_NAME
+from kestrel.core.scratch_folder import ScratchFolder
 from kestrel.errors import ConflictError, KestrelError, StorageError, UnavailableError
 from kestrel.io import kept_files
 from kestrel.io.lake import integrity, manifest, store
@@ -138,7 +138,7 @@ def _publish(stage: PrivateFolder, out: Path) -> None:
 def _stage_for_bucket(url: str) -> Iterator[Path]:
     """A bucket cannot rename, so the folder is made on this machine, copied, and committed by its manifest."""
     manifest.refuse_existing(url)
-    with tempfile.TemporaryDirectory(prefix="kestrel-") as stage:
+    with ScratchFolder() as stage:
         yield Path(stage)
         files = sorted(Path(stage).iterdir())
         if not _has_all_rows(Path(stage)):

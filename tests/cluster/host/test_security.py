@@ -251,6 +251,23 @@ def test_https_ports_want_a_token_and_nodes_serve_metrics(cluster, stranger):
     assert 'kestrel_worker_up{host="host0",node="host0-0"} 1.0\n' in page
 
 
+@pytest.mark.parametrize("lines", [1, 50])
+def test_a_request_with_long_headers_is_cut_off(cluster, lines):
+    host, context = cluster.config.hosts["host0"], tls_context(cluster.config.secrets.authority)
+
+    def status(size):
+        connection = http.client.HTTPSConnection(host.address, host.port, context=context, timeout=60)
+        with contextlib.closing(connection):
+            connection.request(
+                "GET", "/catalog", headers={f"X-{n}": "a" * (size // lines) for n in range(lines)}
+            )
+            return connection.getresponse().status
+
+    assert status(8_000) == 401
+    with pytest.raises(OSError):
+        status(40_000)
+
+
 def test_flight_lets_only_the_full_token_write(cluster, stranger):
     config, peer = cluster.config, ("host0-0", cluster.config.nodes["host0-0"].endpoint)
 
@@ -275,7 +292,8 @@ RAY_METHODS = {
 
 
 def test_ray_wants_the_full_token_on_every_port_of_a_cluster_without_tls(start_cluster, stranger):
-    cluster = start_cluster(1)
+    """Although the shell has the token of another Ray."""
+    cluster = start_cluster(1, env={"RAY_AUTH_MODE": "token", "RAY_AUTH_TOKEN": stranger.token})
     host, secrets = cluster.config.hosts["host0"], cluster.config.secrets
     own = range(host.port, cluster.config.nodes["node0"].metrics_port + 1)
     ports = {host.head_port: "head", host.raylet_port: "raylet", host.object_port: "objects"}

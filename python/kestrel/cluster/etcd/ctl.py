@@ -1,13 +1,13 @@
 """Runs etcd's own client, for backups and for `kestrel etcd ctl`."""
 
 import subprocess
-import tempfile
 from collections.abc import Sequence
 from pathlib import Path
 
 from kestrel.cluster.config import Config
 from kestrel.cluster.etcd.server import SERVER_ENV, find_binary
 from kestrel.cluster.processes import as_flags, environment
+from kestrel.core.scratch_folder import ScratchFolder
 
 
 def etcdctl(config: Config, hosts: Sequence[str], arguments: Sequence[str], **options):
@@ -20,7 +20,7 @@ def etcdctl_at(config: Config, urls: Sequence[str], arguments: Sequence[str], **
     """The same, against any servers that hold this cluster's certificates."""
     flags = {"endpoints": ",".join(urls)}
     texts = config.secrets.authority, *config.secrets.identity()
-    with tempfile.TemporaryDirectory() as private:
+    with ScratchFolder() as private:
         for name, text in zip(("cacert", "cert", "key"), texts, strict=True):
             flags[name] = Path(private, name)
             flags[name].write_text(text)

@@ -103,17 +103,21 @@ def sized_config(config: Config) -> dict[str, int]:
     return counts | {name: round(time * scale) for name, time in times.items()}
 
 
+#: A shell may have these for the user's own Ray. They would decide whom Kestrel's lets in, and where it keeps its state.
+_OF_ANOTHER_RAY = re.compile(r"RAY_(AUTH_|USE_TLS|TLS_|ADDRESS|REDIS_|ENABLE_K8S_TOKEN_AUTH)")
+
+
 def environment(registry: ProcessRegistry) -> dict[str, str]:
     """What every process of Ray on this host needs. It names the token's file, and never holds the token."""
     settings, secrets = registry.config.settings, registry.config.secrets
-    common = {
+    common = dict.fromkeys(() if settings.ray_address else filter(_OF_ANOTHER_RAY.match, os.environ), "") | {
         "RAY_USAGE_STATS_ENABLED": "0",
         "OPENBLAS_NUM_THREADS": "1",
         "RAY_BACKEND_LOG_LEVEL": "warning",
     }
     token = secrets.folder / ("ray-token" if settings.ray_address else "token")
     if token.exists():
-        common |= {"RAY_AUTH_MODE": "token", "RAY_AUTH_TOKEN_PATH": str(token)}
+        common |= {"RAY_AUTH_MODE": "token", "RAY_AUTH_TOKEN_PATH": str(token), "RAY_AUTH_TOKEN": ""}
     if registry.host.ip == "127.0.0.1":  # Or Ray swaps it for the machine's outward address.
         common["RAY_ENABLE_WINDOWS_OR_OSX_CLUSTER"] = "0"
     if settings.ray_address:

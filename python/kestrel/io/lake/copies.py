@@ -14,6 +14,7 @@ from typing import TYPE_CHECKING
 
 from kestrel.core.parallel import in_parallel
 from kestrel.core.result_format import REPORT_NAME
+from kestrel.core.scratch_folder import ScratchFolder
 from kestrel.errors import InputError, NotFoundError, WrongResultError
 from kestrel.io.file_order import TableFile
 from kestrel.io.lake import conversion, integrity, listing, manifest, store
@@ -53,7 +54,7 @@ def of_inputs(
         plain + [file.object.url for pinned in filter(None, pins) for file in pinned.files]
     )
     checks = [_check_of(pinned) for pinned in pins]
-    with tempfile.TemporaryDirectory(prefix=_SPOOL_PREFIX) as spool:
+    with ScratchFolder(_SPOOL_PREFIX) as spool:
         copies = [
             _copy_input(pinned, columns, keep, Path(spool, str(number))) if pinned else [path]
             for number, (path, pinned) in enumerate(zip(paths, pins, strict=True))
@@ -109,11 +110,7 @@ def of_result(path: str) -> Iterator[str]:
     list(in_parallel(integrity.read_footer, files))
     # Rows that the user has written again, under other names, are judged by their values alone.
     listed = [file for file in files if file.url[len(url) + 1 :] in (report or {}).get("checksums", ())]
-    with (
-        contextlib.nullcontext()
-        if is_plain
-        else tempfile.TemporaryDirectory(prefix="kestrel-result-") as spool
-    ):
+    with contextlib.nullcontext() if is_plain else ScratchFolder("kestrel-result-") as spool:
         if spool:
             wanted = [*files, store.head(f"{url}/{REPORT_NAME}")] if report else files
             list(in_parallel(lambda file: _copy(file, Path(spool + file.url[len(url) :])), wanted))
