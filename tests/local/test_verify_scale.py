@@ -1,10 +1,17 @@
 """What lets `kestrel verify` grow: the sieve in float32, and the relays of its join."""
 
+import weakref
+
 import numpy as np
+import pyarrow as pa
 import pytest
+from kestrel.cluster.verify import spread as on_workers
+from kestrel.cluster.verify.stored import packed
 from kestrel.errors import WrongResultError
-from kestrel.verify import brute_force, nearest, shuffle
-from kestrel.verify.check import spread_on_threads
+from kestrel.results import ranking
+from kestrel.verify import brute_force, folding, nearest, shuffle
+from kestrel.verify.check import Effort, check, spread_on_threads
+from kestrel.verify.scans import Claims, summarize_result
 
 
 @pytest.mark.parametrize("precision", [np.float32, np.float64])
@@ -61,3 +68,54 @@ def test_two_rows_of_one_id_meet_though_they_pass_different_relays(tmp_path):
     ids[33, 0] = 7
     with pytest.raises(WrongResultError, match="id 7 is in the input twice"):
         joined(tmp_path, ids, values, 50)
+
+
+class Piece:
+    def __init__(self, table):
+        self.rows, self.batches = len(table), table.to_batches
+
+
+def test_the_contenders_of_few_files_are_held_at_once():
+    ids, vectors = np.arange(600, dtype=np.uint64), np.random.default_rng(0).random((600, 3), np.float32)
+    neighbors, distances = brute_force.neighbors(ids, vectors, 2, range(600))
+    rows = pa.table({"id": ids, "neighbors": list(neighbors), "distances": list(distances)})
+    answers, most = [], 0
+
+    def spread(function, pieces, *arguments):
+        nonlocal most
+        for piece in pieces:
+            answer = function(piece, *arguments)
+            if function is summarize_result:
+                answers.append(weakref.ref(answer.far.ids))
+                most = max(most, sum(each() is not None for each in answers))
+            yield answer
+
+    points = [Piece(pa.table({"id": ids, "vector": list(vectors)}))]
+    check(points, [Piece(rows[at : at + 2]) for at in range(0, 600, 2)], Claims(2), Effort(), spread)
+    assert len(answers) == 300 and most <= 40
+
+
+def test_workers_answers_are_joined_as_they_come_and_none_counts_twice():
+    count = folding.joined_by(sum)(lambda piece: piece)
+    work = on_workers._Pass(count, range(4), range(4), b"", on_workers.Turn.USUAL, 0, folding.Fold(count, ()))
+    for places in [0, 1], [1, 2], [3]:
+        work.take(places, [packed(sum(10**place for place in places))])
+    assert list(work.without_call()) == [2] and not any(work.answers.values())
+    work.take([2], [packed(100)])
+    assert work.fold.joined() == 1111
+
+
+def test_ranking_many_parts_looks_at_each_parts_table_a_few_times(monkeypatch):
+    class OneRowEach(ranking.TableRows):
+        part_count = 1000
+
+        def scores_in(self, part):
+            return pa.table({"score": np.float32([part]), "reason": ["far"]})
+
+        def ids_at(self, part, positions):
+            return np.full(len(positions), part)
+
+    looks = []
+    monkeypatch.setattr(ranking, "len", lambda sized: looks.append(1) or len(sized), raising=False)
+    best = ranking._leaders(OneRowEach(pa.table({"id": [0]}), {"points": 1000}), 1000, None)
+    assert best["id"].to_pylist() == list(range(999, -1, -1)) and len(looks) < 20_000

@@ -41,7 +41,7 @@ def outliers(
         Leaves out the points that have any of them. Others take their places. A value that no point has is refused if
         it resembles one that would be listed, as `4003` does `00004003`.
     new_since : an earlier folder, optional
-        Likewise leaves out the ids, or the values of `by`, that it lists with the same `top`, `where` and `by`.
+        Likewise leaves out the ids, or the values of `by`, that it lists with the same other arguments.
 
     Returns
     -------

@@ -3,7 +3,6 @@
 Its passes may run anywhere, but the caller holds about `BYTES_PER_NEAR_DUPLICATE` for each of those.
 """
 
-import functools
 import itertools
 import math
 import threading
@@ -15,6 +14,7 @@ import numpy as np
 from kestrel.errors import WrongResultError
 from kestrel.verify import links, nearest
 from kestrel.verify.check import Spread
+from kestrel.verify.folding import folded, joined_by
 from kestrel.verify.progress import titled
 from kestrel.verify.scans import Claims, Piece, is_in, k_distances_of, points_of, result_rows
 from kestrel.verify.signs import flipped
@@ -74,7 +74,7 @@ def check_groups(
     `claims.k` must be the length of the lists."""
     inputs, results = ([piece for piece in pieces if piece.rows] for pieces in (inputs, results))
     power = 2 if claims.metric == "cosine" else 1
-    counts = functools.reduce(np.add, spread(_count_k_distances, results, claims))
+    counts = folded(spread, _count_k_distances, results, claims)
     usual, points = links.usual_k_distance(counts), sum(piece.rows for piece in results)
     # The histogram leaves out zeros, and each of its bins is wholly near or not.
     bins = (np.flatnonzero(counts).astype(np.uint32) << 16).view(np.float32)
@@ -112,6 +112,7 @@ def _is_near(k_distances: np.ndarray, ratio: int, usual: np.float32) -> np.ndarr
 
 
 @titled("counting the k-distances")
+@joined_by(lambda counts, _claims: sum(counts))
 def _count_k_distances(piece: Piece, claims: Claims) -> np.ndarray:
     batches = result_rows(piece, claims.k, False)
     return np.sum([links.histogram(k_distances_of(rows).clip(0, _FLOAT32.max)) for rows in batches], axis=0)

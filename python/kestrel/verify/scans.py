@@ -13,6 +13,7 @@ import xxhash
 from kestrel.core.options import SCORINGS, has_first_scores
 from kestrel.errors import WrongResultError
 from kestrel.verify import nearest
+from kestrel.verify.folding import joined_by
 from kestrel.verify.progress import titled
 from kestrel.verify.signs import flipped
 
@@ -257,6 +258,7 @@ def check_types(batch: pa.RecordBatch, has_scores: bool) -> None:
 
 
 @titled("checking the form of each row")
+@joined_by(lambda parts, _claims, draw: Summary.join(parts, draw))
 def summarize_result(piece: Piece, claims: Claims, draw: Draw) -> Summary:
     """Checks the form of every row, hashes it, and chooses the rows to compare."""
     summaries = []
@@ -305,6 +307,7 @@ def count_ids(piece: Piece, draw: Draw) -> Census:
 
 
 @titled("brute force")
+@joined_by(lambda parts, _queries, k: nearest.nearest(parts, k))
 def search_input(piece: Piece, queries: nearest.Queries, k: int) -> nearest.Pairs:
     """Each query's `k` nearest among the points of one piece, by brute force."""
     return nearest.nearest([nearest.scan(queries, *points, k) for points in points_of(piece)], k)

@@ -32,6 +32,7 @@ from kestrel.core.units import format_count
 from kestrel.errors import DataLostError, NotFoundError, UnavailableError, WrongResultError
 from kestrel.runtime.failure_detector import LiveNode
 from kestrel.runtime.member import Member
+from kestrel.verify.folding import JOINS, Fold
 from kestrel.verify.progress import LIGHT, TITLES, Show
 
 #: A worker's even part of a pass is cut into about this many shares. More would end it more evenly, for more calls.
@@ -93,6 +94,8 @@ class _Pass:
     arguments: bytes | ray.ObjectRef
     turn: Turn
     began: float
+    #: For a function in `JOINS`. Its `answers` are then empty, and only show which pieces are done.
+    fold: Fold | None = None
     late_seconds: float = _LATE_SECONDS
     calls: dict[ray.ObjectRef, _Call] = field(default_factory=dict)
     answers: dict[int, bytes] = field(default_factory=dict)
@@ -101,6 +104,16 @@ class _Pass:
     durations: list[tuple[float, str]] = field(default_factory=list)
     #: By worker, its last `call_meters`.
     meters: dict[str, tuple[float, int]] = field(default_factory=dict)
+
+    def take(self, places: list[int], answers: list[bytes]) -> None:
+        """Takes in what a call has returned. Only the first answer for a piece counts."""
+        if not self.fold:
+            for place, answer in zip(places, answers, strict=True):
+                self.answers.setdefault(place, answer)
+        # A joined answer cannot be parted. If some of its pieces have been answered for, the others are dealt again.
+        elif self.answers.keys().isdisjoint(places):
+            self.fold.add(_or_raise(answers[0]))
+            self.answers |= dict.fromkeys(places, b"")
 
     def younger_than(self, seconds: float) -> list[_Call]:
         """The calls that began less than `seconds` ago."""
@@ -155,7 +168,8 @@ class OnWorkers:
         sent = packed(arguments)
         placed = [_Placed(piece.rows, piece.nodes, piece.is_worth_fetching) for piece in pieces]
         sent = ray.put(sent) if len(sent) > _INLINE_BYTES_MAX else sent
-        work = _Pass(function, pieces, placed, sent, turn, time.monotonic())
+        fold = Fold(function, arguments) if function in JOINS and pieces else None
+        work = _Pass(function, pieces, placed, sent, turn, time.monotonic(), fold)
         with self._lock:
             bisect.insort(self._passes, work, key=lambda each: each.turn)
         try:
@@ -168,10 +182,10 @@ class OnWorkers:
                 ray.cancel(reply)  # In case it still waits behind a call that is stuck.
         if pieces:
             self._timings.append(work.timing(self._began))
-        for place in range(len(pieces)):
-            if isinstance(answer := unpacked(work.answers.pop(place)), WrongResultError):
-                raise answer
-            yield answer
+        if fold:
+            yield fold.joined()
+        else:
+            yield from (_or_raise(work.answers.pop(place)) for place in range(len(pieces)))
 
     def timings(self) -> list[str]:
         """A line for each pass that has ended, unless all were over too soon for anyone to wonder."""
@@ -274,8 +288,7 @@ class OnWorkers:
                 if not work.answers.keys() & call.places:
                     work.late_seconds = max(work.late_seconds, 2 * seconds)
                 work.durations.append((seconds, call.member.name))
-                for place, answer in zip(call.places, answers, strict=True):
-                    work.answers.setdefault(place, answer)
+                work.take(call.places, answers)
         if len(work.answers) > before:
             self._answered_at = time.monotonic()
 
@@ -308,6 +321,12 @@ class OnWorkers:
             name not in before or cpu_seconds - before[name][0] > least or reads != before[name][1]
             for name, (cpu_seconds, reads) in work.meters.items()
         )
+
+
+def _or_raise(answer: bytes) -> object:
+    if isinstance(found := unpacked(answer), WrongResultError):
+        raise found
+    return found
 
 
 def _wait_briefly(replies: list[ray.ObjectRef]) -> list[ray.ObjectRef]:
