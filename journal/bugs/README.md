@@ -9,6 +9,7 @@ The entries go by component. Within each, those that lost data, gave a wrong ans
 
 ## The search and the exchange
 
+- **Wrong answer:** [The search was wrong, or hung, in a process that flushed subnormals to zero](flushed-subnormals.md)
 - **Wrong answer:** [A point beside two dense groups lost a true neighbour](lost-neighbour.md)
 - [A bot across a border took four times `--memory`](bot-across-a-border.md)
 - [A dense group inside a cloud took six times `--memory`](hubs-that-tie.md)
@@ -197,6 +198,10 @@ The entries go by component. Within each, those that lost data, gave a wrong ans
 
 ## Lists of cards, and other readers of a result
 
+- **Security:** [A formula after a line break reached a spreadsheet](formula-after-a-line-break.md)
+- **Wrong answer:** [Four lists of cards were misread or refused](four-misread-lists.md)
+- **Wrong answer:** [`--new-since` ranked the earlier result without `--exclude`](new-since-ignored-exclude.md)
+- **Wrong answer:** [A frozen card whose last digit a spreadsheet had made 0 was listed again](last-digit-became-zero.md)
 - **Wrong answer:** [Three more conditions left nothing out, in silence](doubts-passed-over.md)
 - **Wrong answer:** [In Python, a file's text left no card out](text-of-cards-excluded-nothing.md)
 - **Wrong answer:** [`--new-since` compared named slices only with their namesakes](new-since-missed-a-slice.md)
@@ -224,6 +229,7 @@ The entries go by component. Within each, those that lost data, gave a wrong ans
 - **Wrong answer:** [`--where` refused some values as `outliers` lists them](where-refused-listed-values.md)
 - **Wrong answer:** [A frozen card with a remark was listed again](card-with-a-remark.md)
 - **Wrong answer:** [A paused `outliers` printed part of its list](paused-list-was-cut-short.md)
+- [`outliers` took time with the square of a result's files](outliers-took-the-square-of-the-files.md)
 - [`--exclude` refused Kestrel's own list for a code such as `3e48`](codes-taken-for-rounded-numbers.md)
 - [A list that was saved in a result's folder damaged the result](list-saved-among-the-rows.md)
 - [The report of a job that had scouts crashed, and failed the night](report-of-a-job-with-scouts.md)
@@ -237,6 +243,7 @@ The entries go by component. Within each, those that lost data, gave a wrong ans
 
 ## `verify`
 
+- [The verifier was killed for its memory on a result of many files](verifier-held-every-files-contenders.md)
 - [`verify` called swapped arguments a bug](verify-with-swapped-arguments.md)
 - [`verify` took a report's groups, and scaled scores, on trust](verify-took-groups-on-trust.md)
 - [`verify` rejected a right export after `--reject-to` had left out a repeat across two paths](repeat-across-two-paths.md)
@@ -300,6 +307,7 @@ The entries go by component. Within each, those that lost data, gave a wrong ans
 
 ## Jobs, the coordinator and the commit
 
+- **Wrong answer:** [`--without` left frozen cards in](without-took-near-misses.md)
 - **Lost data:** [A refused `--afresh` had already deleted a stopped job](refused-afresh-deleted-a-job.md)
 - **Wrong answer:** [A job of some days answered a `run` for all](some-days-answered-for-all.md)
 - **Lost data:** [`--afresh` deleted a result before its successor existed](afresh-deleted-first.md)
@@ -312,6 +320,8 @@ The entries go by component. Within each, those that lost data, gave a wrong ans
 - **Wrong answer:** [A retry answered from a batch that had been dropped](retry-answered-from-a-dropped-batch.md)
 - **Wrong answer:** [An earlier release's job could not be finished, and ingests starved a submission](earlier-jobs-refused.md)
 - **Wrong answer:** [In an upgrade, `--afresh` exited with 0 and left the old result](afresh-passed-for-a-remake.md)
+- [`--without` took seconds for each batch](without-went-batch-by-batch.md)
+- [One long list for `--without` stopped a cluster for good](long-list-stopped-the-cluster.md)
 - [One full disk discarded a stopped job's work on every host](one-full-disk-discarded-a-job.md)
 - [A job that left out repeats lost its work when hosts were away](outage-discarded-a-job-with-repeats.md)
 - [Coordinators that only made lost work good counted towards a job's failure](redone-work-was-no-progress.md)
@@ -390,6 +400,8 @@ The entries go by component. Within each, those that lost data, gave a wrong ans
 
 ## Hosts, credentials and upgrades
 
+- **Security:** [A stranger's long headers took a node's memory](long-headers-took-a-nodes-memory.md)
+- **Security:** [Another Ray's token in the shell opened the cluster, even after `rotate`](another-rays-token-opened-the-cluster.md)
 - **Lost data:** [`up --set copies=3` left an existing cluster with two](up-ignored-settings.md)
 - **Lost data:** [Two nodes could be given one folder](shared-node-folder.md)
 - **Wrong answer:** [The workers of two releases could share a job](two-releases-in-one-job.md)
@@ -518,6 +530,7 @@ The entries go by component. Within each, those that lost data, gave a wrong ans
 
 ## On the user's Ray
 
+- **Security:** [A killed driver left its kept columns on its disk](killed-driver-left-its-cards.md)
 - **Wrong answer:** [On Ray, new input got the old result](stale-result-on-ray.md)
 - **Wrong answer:** [`score` took a mirrored input for that of a job on Ray](rays-report-did-not-name-its-points.md)
 - **Security:** [A stranger could make a Ray worker empty a private folder](ray-scratch-link.md)

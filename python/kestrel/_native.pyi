@@ -19,6 +19,7 @@ __all__ = [
     "HASHED_BLOCK_BYTES",
     "TASK_FORMAT",
     "Blob",
+    "DefaultFloats",
     "DiskWatch",
     "EtcdClient",
     "EtcdError",
@@ -44,6 +45,7 @@ __all__ = [
     "failpoint",
     "hash_blocks",
     "hash_keys",
+    "hash_loosely",
     "inode_identity",
     "kernels",
     "new_authority",
@@ -344,8 +346,16 @@ def shard_digest(shard: Blob, id_offset: int) -> int: ...
 
 HASHED_BLOCK_BYTES: int
 
+@final
+class DefaultFloats:
+    """The thread has the default floating-point state from the making of this until ``restore``."""
+
+    def __new__(cls) -> Self: ...
+    def restore(self) -> None: ...
+
 def hash_blocks(bytes: bytes) -> bytes: ...
 def hash_keys(bytes: Any, offsets: Any) -> bytearray: ...
+def hash_loosely(bytes: Any, offsets: Any) -> bytearray: ...
 
 @final
 class Index:

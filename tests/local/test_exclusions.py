@@ -12,6 +12,7 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 from kestrel import cli
+from kestrel.core.text import as_cell, from_cell
 
 FORMULAS = ["=SUM(1,1)", "+cmd|' /C calc'!A0", "-2+3", "@SUM(A1)", " =A1", "\t=A1 ", "'=A2", "=x\ncard\n"]
 TOKENS = ["-aB3x", "+aB/3x==", "@shop", "-1.5", "-", "a=b", "'quoted'"]
@@ -84,6 +85,7 @@ def test_every_card_of_a_file_is_left_out(left_out, column, text):
         "NAME\n#1NAME\n#2\n",
         "NAME,shop\n#1,a\nwhy,NAME\nlost,#2\n",
         "NAME,why\n#1,lost\n#2;stolen\n",
+        "why,NAME\nlost,#1\nNAME,last4\n#2,#7\n",
         "NAME\n#1\n#2    stolen\n",
         'NAME,why\n"#1,stolen"\n',
         "#1\n#2\nNAME\n#3\n",
@@ -142,6 +144,8 @@ MISSPELT = [
     ("E8", "lost_E8"),
     ("E9", "E9stolen"),
     ("E10", "E10-2026-03-01-a"),
+    ("5222222222222227", "5222222222222220"),
+    ("6333333333333333337", "6333333333333330000"),
 ]
 
 
@@ -326,3 +330,42 @@ def test_but_not_one_that_may_have_a_mark_for_thousands_or_is_no_integer(left_ou
 def test_the_fractions_of_an_earlier_result_are_no_integers_cards(result):
     listed = kestrel.outliers(result, exclude={"card": [Decimal("1.00"), Decimal("2.50")]})
     assert set(range(ROWS)) - set(listed["card"].to_pylist()) == {1}
+
+
+@pytest.mark.parametrize("kind", [pa.int64(), pa.decimal128(20, 0), pa.string()], ids=str)
+def test_a_card_whose_last_digit_became_zero_is_refused_unless_cards_are_consecutive(tmp_path, kind):
+    out = of_cards(tmp_path, pa.array([LONG + 7, LONG + 21, LONG + 22, LONG + 30]).cast(kind))
+    with pytest.raises(kestrel.errors.InputError, match=f"'{LONG + 7}' would be listed"):
+        kestrel.outliers(out, exclude={"card": [str(LONG)]})
+    assert len(kestrel.outliers(out, exclude={"card": [str(LONG + each) for each in (20, 30, 40)]})) == 3
+
+
+@pytest.mark.parametrize("name", ["ACME\0\0", "Card", "1E+15", "a\n=1+1", 'a;"=1+1'])
+def test_a_list_that_kestrel_wrote_is_taken_back_whatever_its_names(tmp_path, name):
+    out, listed = of_cards(tmp_path, [name, "Corner Shop"]), tmp_path / "all.csv"
+    assert cli.main(["outliers", out, "--by=card", f"--output={listed}"]) == 0
+    assert cli.main(["outliers", out, f"--exclude=card=@{listed}", f"--output={tmp_path}/rest.csv"]) == 0
+    assert pd.read_csv(tmp_path / "rest.csv").empty
+
+
+@pytest.mark.parametrize("kind", [pa.string_view(), pa.binary_view(), pa.dictionary(pa.int8(), pa.string())])
+def test_a_null_in_a_list_of_parquet_is_passed_over(left_out, tmp_path, kind):
+    pq.write_table(pa.table({"code": pa.array(["C1", None], kind)}), tmp_path / "frozen.parquet")
+    assert left_out("--exclude=code=@frozen.parquet") == {1}
+
+
+def test_no_text_begins_a_formula_in_any_cell_that_a_spreadsheet_makes_of_it():
+    random = np.random.default_rng(0)
+    for _ in range(3000):
+        text = "".join(random.choice([*";\n\r\"' a", "=A(1)"], random.integers(7)))
+        cell = as_cell(text)
+        assert from_cell(cell) == text
+        line = '1,"' + cell.replace('"', '""') + '"'
+        rows = csv.reader(io.StringIO(line, newline=""), delimiter=";")
+        assert not any(each.lstrip(' "').startswith("=") for row in rows for each in row), text
+
+
+def test_new_since_ranks_the_earlier_result_with_the_same_exclusions(result):
+    ids = kestrel.outliers(result)["id"].to_pylist()
+    listed = kestrel.outliers(result, 3, exclude={"card": iter(ids[:2])}, new_since=result)
+    assert listed["id"].to_pylist() == ids[5:8]

@@ -13,6 +13,8 @@ use pyo3::prelude::*;
 use pyo3::types::PyType;
 use rayon::ThreadPool;
 
+use crate::floats::detached;
+
 const SIGNAL_INTERVAL: Duration = Duration::from_millis(50);
 
 /// An exception of `kestrel.errors` that can be made without the GIL.
@@ -73,7 +75,7 @@ pub fn interruptible_on<T: Send>(
     work: impl FnOnce(&AtomicBool) -> Result<T, Failure> + Send,
 ) -> PyResult<T> {
     let cancelled = &AtomicBool::new(false);
-    py.detach(|| {
+    detached(py, || {
         let (sender, ended) = sync_channel(1);
         let run = move || drop(sender.send(catching(|| work(cancelled))));
         let watch = || {
@@ -106,7 +108,7 @@ pub fn uninterrupted<T: Send>(
     py: Python<'_>,
     work: impl FnOnce() -> Result<T, Failure> + Send,
 ) -> PyResult<T> {
-    Ok(py.detach(|| catching(work))?)
+    Ok(detached(py, || catching(work))?)
 }
 
 fn catching<T>(work: impl FnOnce() -> Result<T, Failure>) -> Result<T, Failure> {

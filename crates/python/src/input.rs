@@ -5,6 +5,7 @@ use std::path::PathBuf;
 use std::sync::atomic::Ordering;
 
 use kestrel_search::Points;
+use kestrel_store::LooseHasher;
 use kestrel_tables::{Element, IdSource, InputFile, InputOptions, Problem, TableError};
 use kestrel_task::{Metric, TaskError};
 use pyo3::buffer::PyBuffer;
@@ -15,6 +16,7 @@ use pyo3::types::{PyByteArray, PyBytes};
 
 use crate::buffers::borrowed;
 use crate::call::{Failure, interruptible, uninterrupted};
+use crate::floats::detached;
 use crate::results::parse_id_type;
 use crate::store::Blob;
 
@@ -107,7 +109,7 @@ impl Input {
     /// This input for a search in this process, which takes a float64 matrix with its own values unless it may be rounded.
     fn unrounded<'py>(this: Bound<'py, Self>) -> PyResult<Bound<'py, Self>> {
         let (py, input) = (this.py(), &this.get().0);
-        py.detach(|| input.unrounded()).map_or(Ok(this.clone()), |input| Bound::new(py, Self(input, None)))
+        detached(py, || input.unrounded()).map_or(Ok(this.clone()), |input| Bound::new(py, Self(input, None)))
     }
 
     #[getter]
@@ -163,7 +165,7 @@ impl Input {
     #[pyo3(signature = (file=None))]
     fn check_unchanged(&self, py: Python<'_>, file: Option<usize>) -> PyResult<()> {
         let check = || file.map_or_else(|| self.0.check_unchanged(), |at| self.0.check_file_unchanged(at));
-        py.detach(check).map_err(Failure::from)?;
+        detached(py, check).map_err(Failure::from)?;
         self.1.iter().filter(|_| file.is_none()).try_for_each(|check_more| check_more.call0(py).map(drop))
     }
 
@@ -185,7 +187,7 @@ impl Input {
     /// What the rows from `start` on would add to the digest, if they had these ids.
     fn digest_under(&self, py: Python<'_>, start: u64, ids: PyBuffer<u64>) -> PyResult<u128> {
         let ids = ids.to_vec(py)?;
-        let digest = py.detach(|| {
+        let digest = detached(py, || {
             let points = self.0.read(start..start + ids.len() as u64);
             points.map(|points| kestrel_tables::digest_of(&Points { ids, ..points }))
         });
@@ -210,7 +212,7 @@ impl Input {
             kestrel_task::lead_with_presample(&mut points);
             kestrel_tables::encode_shard(&points)
         };
-        let shard = py.detach(|| self.0.read(start..stop).map(encode));
+        let shard = detached(py, || self.0.read(start..stop).map(encode));
         Ok(Blob(shard.map_err(Failure::from)?.into()))
     }
 }
@@ -222,15 +224,28 @@ pub fn shard_digest(py: Python<'_>, shard: &Blob, id_offset: u64) -> PyResult<u1
         points.ids.iter_mut().for_each(|id| *id = id.wrapping_sub(id_offset));
         kestrel_tables::digest_of(&points)
     };
-    let digest = py.detach(|| kestrel_tables::decode_shard_head(shard.0.clone(), u64::MAX).map(digest));
+    let digest = detached(py, || kestrel_tables::decode_shard_head(shard.0.clone(), u64::MAX).map(digest));
     Ok(digest.map_err(Failure::from)?)
 }
 
 /// A little-endian uint64 for each block of `HASHED_BLOCK_BYTES`.
 #[pyfunction]
 pub fn hash_blocks(py: Python<'_>, bytes: PyBackedBytes) -> Bound<'_, PyBytes> {
-    let hashes: Vec<u64> = py.detach(|| kestrel_tables::hash_blocks(&bytes).collect());
+    let hashes: Vec<u64> = detached(py, || kestrel_tables::hash_blocks(&bytes).collect());
     PyBytes::new(py, bytemuck::cast_slice(&hashes))
+}
+
+/// As `hash_keys`, but the two hashes of each value that its other spellings may share.
+#[pyfunction]
+pub fn hash_loosely(
+    py: Python<'_>,
+    bytes: PyBuffer<u8>,
+    offsets: PyBuffer<i64>,
+) -> PyResult<Bound<'_, PyByteArray>> {
+    let (bytes, offsets, mut hasher) = (borrowed(bytes)?, offsets.to_vec(py)?, LooseHasher::default());
+    let values = offsets.windows(2).map(|ends| &bytes[ends[0] as usize..ends[1] as usize]);
+    let hashes: Vec<u64> = detached(py, || values.flat_map(|value| hasher.hashes(value)).collect());
+    Ok(PyByteArray::new(py, bytemuck::cast_slice(&hashes)))
 }
 
 /// A little-endian uint64 for each value of an Arrow array of large binaries, given its two buffers.
@@ -241,6 +256,6 @@ pub fn hash_keys(
     offsets: PyBuffer<i64>,
 ) -> PyResult<Bound<'_, PyByteArray>> {
     let (bytes, offsets) = (borrowed(bytes)?, offsets.to_vec(py)?);
-    let hashes = py.detach(|| kestrel_tables::hash_keys(&bytes, &offsets));
+    let hashes = detached(py, || kestrel_tables::hash_keys(&bytes, &offsets));
     Ok(PyByteArray::new(py, bytemuck::cast_slice(&hashes)))
 }

@@ -7,6 +7,7 @@ mod buffers;
 mod call;
 mod certificates;
 mod etcd;
+mod floats;
 mod fork;
 mod index;
 mod input;
@@ -34,9 +35,11 @@ mod _native {
     #[pymodule_export]
     use crate::etcd::{EtcdClient, EtcdError};
     #[pymodule_export]
+    use crate::floats::DefaultFloats;
+    #[pymodule_export]
     use crate::index::{Index, kernels};
     #[pymodule_export]
-    use crate::input::{Input, hash_blocks, hash_keys, shard_digest};
+    use crate::input::{Input, hash_blocks, hash_keys, hash_loosely, shard_digest};
     #[pymodule_export]
     const HASHED_BLOCK_BYTES: usize = kestrel_tables::HASHED_BLOCK_BYTES;
     #[pymodule_export]

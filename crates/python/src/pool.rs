@@ -8,6 +8,7 @@ use pyo3::prelude::*;
 use rayon::ThreadPool;
 
 use crate::call::{Failure, interruptible_on};
+use crate::floats::in_default_state;
 
 /// With the id of the process that started it. It is locked only under the GIL, so no fork finds it locked.
 static IDLE: Mutex<Option<(u32, ThreadPool)>> = Mutex::new(None);
@@ -24,7 +25,7 @@ pub fn with_kept_pool<T>(
     std::mem::forget(last.take_if(|(owner, _)| *owner != process));
     let pool = match last.filter(|(_, pool)| pool.current_num_threads() == threads) {
         Some((_, pool)) => pool,
-        None => new_pool(threads).map_err(Failure::from)?,
+        None => in_default_state(|| new_pool(threads)).map_err(Failure::from)?,
     };
     let outcome = work(&pool);
     *idle() = Some((process, pool));

@@ -9,6 +9,7 @@ use pyo3::prelude::*;
 use serde::Serialize;
 
 use crate::call::Failure;
+use crate::floats::detached;
 
 #[pyclass(module = "kestrel._native")]
 pub struct Schedule(schedule::Schedule);
@@ -66,7 +67,7 @@ impl Schedule {
             }
             Ok((runs, encode(&others)))
         };
-        Ok(py.detach(|| guarded(step)?)?)
+        Ok(detached(py, || guarded(step)?)?)
     }
 
     fn round(&self) -> u8 {

@@ -18,6 +18,7 @@ use pyo3::prelude::*;
 use pyo3::pybacked::PyBackedBytes;
 
 use crate::call::interruptible;
+use crate::floats::detached;
 
 pyo3::create_exception!(kestrel._native, StoreError, PyOSError, "A store failed; `kind` says how.");
 
@@ -186,7 +187,7 @@ impl DiskWatch {
     }
 
     fn stalled_seconds(&self, py: Python<'_>) -> f64 {
-        py.detach(|| self.0.stalled_for().as_secs_f64())
+        detached(py, || self.0.stalled_for().as_secs_f64())
     }
 }
 
@@ -416,14 +417,14 @@ impl StoreServer {
     }
 
     fn stop(&self, py: Python<'_>) {
-        py.detach(|| drop(self.server.lock().unwrap().take()));
+        detached(py, || drop(self.server.lock().unwrap().take()));
     }
 }
 
 /// Tells a file or folder from one that later takes its name: by its time of birth, or failing that its number.
 #[pyfunction]
 pub fn inode_identity(py: Python<'_>, path: PathBuf) -> PyResult<u128> {
-    let metadata = py.detach(|| std::fs::metadata(path))?;
+    let metadata = detached(py, || std::fs::metadata(path))?;
     let age = metadata.created().ok().and_then(|born| born.duration_since(UNIX_EPOCH).ok());
     Ok(age.map_or(metadata.ino().into(), |age| age.as_nanos()))
 }
@@ -437,7 +438,7 @@ pub fn read_uncached(py: Python<'_>, path: PathBuf) -> PyResult<Vec<u8>> {
 /// Lets a test hold, fail or kill Python code at a named place.
 #[pyfunction]
 pub fn failpoint(py: Python<'_>, name: &str) -> PyResult<()> {
-    py.detach(|| kestrel_store::failpoint::hit(name)).map_err(|error| match error.raw_os_error() {
+    detached(py, || kestrel_store::failpoint::hit(name)).map_err(|error| match error.raw_os_error() {
         Some(errno) => PyOSError::new_err((errno, error.to_string())),
         None => error.into(),
     })
@@ -445,7 +446,7 @@ pub fn failpoint(py: Python<'_>, name: &str) -> PyResult<()> {
 
 /// Runs `work` without the GIL, and raises its error as a `StoreError`.
 pub fn on_disk<T: Send>(py: Python<'_>, work: impl FnOnce() -> Result<T> + Send) -> PyResult<T> {
-    py.detach(work).map_err(raise)
+    detached(py, work).map_err(raise)
 }
 
 fn unless_stuck<T: Send + 'static>(

@@ -10,6 +10,7 @@ use pyo3::exceptions::PyValueError;
 use pyo3::prelude::*;
 
 use crate::allocator::{release_freed_memory, set_retention};
+use crate::floats::detached;
 use crate::schedule::{encode, encode_lines};
 use crate::store::{Blob, StoreClient, on_disk};
 
@@ -54,7 +55,7 @@ impl Worker {
                 assignment_json.lines().map(serde_json::from_str).collect();
             assignments.map(|assignments| encode_lines(&self.0.run_in_turn(&assignments)))
         };
-        py.detach(run).map_err(|error| PyValueError::new_err(format!("malformed assignment: {error}")))
+        detached(py, run).map_err(|error| PyValueError::new_err(format!("malformed assignment: {error}")))
     }
 
     fn hand_over(&self, folder: &str) -> String {
@@ -88,13 +89,13 @@ impl Worker {
     /// Returns to the system the memory that has long been free, or with `at_once` all that is free,
     /// and until the next call all that is freed.
     fn trim(&self, py: Python<'_>, at_once: bool) {
-        py.detach(|| set_retention(FREED_MEMORY_KEPT_MS, at_once));
+        detached(py, || set_retention(FREED_MEMORY_KEPT_MS, at_once));
     }
 
     /// Drops what was cached for the job in `folder`, or with `None` all that an idle worker has cached, and
     /// returns the memory to the system.
     fn release(&self, py: Python<'_>, folder: Option<&str>) {
-        py.detach(|| {
+        detached(py, || {
             self.0.release(folder);
             release_freed_memory();
         });

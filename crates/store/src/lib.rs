@@ -33,6 +33,6 @@ pub use frame::{Sections, section_bytes};
 pub use index::{Checksum, Stat};
 pub use lookup::{IDS_READ_MAX, ROWS_READ_MAX, Row};
 pub use name::Name;
-pub use scan::{Packed, Scan, Scanned};
+pub use scan::{LooseHasher, Packed, Scan, Scanned};
 pub use uncached::read_uncached;
 pub use watch::{Stepping, Watch};

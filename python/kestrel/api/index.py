@@ -16,6 +16,7 @@ from kestrel import _native
 from kestrel.api import index_file, query_scores
 from kestrel.api.progress import of_search
 from kestrel.api.radius import RadiusSearch, squared_limit
+from kestrel.core.floats import with_default_floats
 from kestrel.core.options import JobOptions
 from kestrel.core.result_format import require_same_dim
 from kestrel.errors import InputError
@@ -71,6 +72,7 @@ class Index:
     (array([0, 1], dtype=uint64), array([0., 5.], dtype=float32))
     """
 
+    @with_default_floats
     def __init__(
         self,
         points: Any,
@@ -115,6 +117,7 @@ class Index:
     def __repr__(self) -> str:
         return f"<kestrel.Index of {len(self):,} points, dim={self.dim}, metric={self.metric!r}>"
 
+    @with_default_floats
     def search(
         self,
         queries: Any = None,
@@ -167,6 +170,7 @@ class Index:
         ids, point_ids = asked.ids.astype(id_type, copy=False), None if is_own else self.ids
         return Neighbors(ids, *lists, report, values, is_local, point_ids=point_ids, kept=asked.kept)
 
+    @with_default_floats
     def within(
         self,
         queries: Any = None,
@@ -190,11 +194,13 @@ class Index:
         with self._opened(queries, query_ids, keep) as asked, of_search(progress) as observe:
             return self.radius_search(asked, radius).whole(local.memory_bytes(memory), observe)
 
+    @with_default_floats
     def save(self, path: str | os.PathLike[str]) -> None:
         """Writes the points, their ids and kept columns, and the settings to one file, which replaces any at `path`."""
         index_file.write(Path(path), self._settings, self._pieces())
 
     @classmethod
+    @with_default_floats
     def load(cls, path: str | os.PathLike[str], *, threads: int | None = None) -> Self:
         """The index that was saved at `path`. Raises `InputError` if the file is damaged, or from a later release."""
         return cls._of_table(*index_file.read(Path(path)), threads)
@@ -203,6 +209,7 @@ class Index:
         return self._of_table, (self._settings, pa.concat_tables(self._pieces()), self._threads)
 
     @classmethod
+    @with_default_floats
     def _of_table(cls, settings: dict[str, Any], table: pa.Table, threads: int | None) -> Self:
         # For cosine these are unit vectors already. Dividing them by their norms again could change them.
         points = inputs.from_memory(table.select([1])).unrounded()

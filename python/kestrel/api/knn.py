@@ -17,7 +17,9 @@ from kestrel.api import query_scores
 from kestrel.api.index import Index
 from kestrel.api.progress import of_job
 from kestrel.api.rescoring import rescored
+from kestrel.core.floats import with_default_floats
 from kestrel.core.options import JobOptions, whole_number
+from kestrel.core.scratch_folder import ScratchFolder
 from kestrel.errors import InputError
 from kestrel.io import inputs
 from kestrel.io.columns import refuse_counters
@@ -27,6 +29,7 @@ from kestrel.results.neighbors import Neighbors, gather
 from kestrel.runtime import local
 
 
+@with_default_floats
 def knn(
     points,
     k: int = 20,
@@ -153,7 +156,7 @@ def knn(
             (source if queries is None else queries).check_unchanged()
             found = replace(found, kept=columns, report=found.report | {"kept": types_of(kept.schema)})
     for warning in filter(None, [found.report["plan"]["warning"], found.report.get("warning")]):
-        warnings.warn(warning, stacklevel=2)
+        warnings.warn(warning, stacklevel=3)
     if not include_self:
         return found
     found.neighbors[:, 0], found.distances[:, 0] = found.ids, 0
@@ -177,7 +180,7 @@ def _folder_if_needed() -> Iterator[Path]:
 
 def _search_and_score(points, queries, options: JobOptions, resources: dict) -> Neighbors:
     """Scores are computed from the stored rows."""
-    with tempfile.TemporaryDirectory(prefix="kestrel-") as folder:
+    with ScratchFolder() as folder:
         report = local.run_job(points, Path(folder), options, queries=queries, **resources)
         return gather(_batches(Path(folder)), _typed(_ids(points), points.id_type), report)
 

@@ -5,6 +5,7 @@ import warnings
 from collections.abc import Sequence
 
 from kestrel.core import units
+from kestrel.core.floats import with_default_floats
 from kestrel.core.options import JobOptions, whole_number
 from kestrel.errors import InputError
 from kestrel.io.inputs import names_in
@@ -17,6 +18,7 @@ from kestrel.results.folder import FolderResult
 Paths = str | os.PathLike | Sequence[str | os.PathLike]
 
 
+@with_default_floats
 def knn_on_ray(
     points: Paths,
     out: str | os.PathLike,
@@ -84,7 +86,7 @@ def knn_on_ray(
         keep=names_in(keep),
     )
     for warning in filter(None, [report["plan"]["warning"], report.get("warning")]):
-        warnings.warn(warning, stacklevel=2)
+        warnings.warn(warning, stacklevel=3)
     return FolderResult(store.destination(out), is_trusted=True)
 
 

@@ -15,6 +15,7 @@ except ModuleNotFoundError as error:
     raise ImportError("KNeighborsTransformer needs scikit-learn: pip install scikit-learn") from error
 
 from kestrel import _native
+from kestrel.core.floats import with_default_floats
 from kestrel.core.options import METRICS
 from kestrel.errors import InputError
 from kestrel.io import columns, frames, inputs
@@ -85,6 +86,7 @@ class KNeighborsTransformer(ClassNamePrefixFeaturesOutMixin, TransformerMixin, B
         self.round_float64 = round_float64
         self.n_jobs = n_jobs
 
+    @with_default_floats
     def fit(self, X, y=None) -> Self:
         """Indexes `X`, of shape (n_samples, n_features). `y` is ignored."""
         _check_mode(self.mode)
@@ -101,15 +103,18 @@ class KNeighborsTransformer(ClassNamePrefixFeaturesOutMixin, TransformerMixin, B
         self.n_samples_fit_ = self._n_features_out = len(self._fit_X)
         return self
 
+    @with_default_floats
     def transform(self, X):
         """The CSR graph, of shape (len(X), `n_samples_fit_`), from each row of `X` to its neighbours."""
         return self.kneighbors_graph(X, self.n_neighbors + (self.mode == "distance"), self.mode)
 
+    @with_default_floats
     def fit_transform(self, X, y=None):
         """The same as `fit(X).transform(X)`, but faster: the points are arranged only once."""
         nearest = self.fit(X)._nearest(None, self.n_neighbors + (self.mode == "distance"), with_self=True)
         return self._graph(*nearest, self.mode)
 
+    @with_default_floats
     def kneighbors(self, X=None, n_neighbors: int | None = None, return_distance: bool = True):
         """The distances to, and row numbers of, the fitted points nearest to each row of `X`.
 
@@ -119,11 +124,13 @@ class KNeighborsTransformer(ClassNamePrefixFeaturesOutMixin, TransformerMixin, B
         distances, rows = self._nearest(X, self.n_neighbors if n_neighbors is None else n_neighbors)
         return (distances, rows) if return_distance else rows
 
+    @with_default_floats
     def kneighbors_graph(self, X=None, n_neighbors: int | None = None, mode: Mode = "connectivity"):
         """`kneighbors` as a CSR graph. Each row is nearest first, and keeps its zeros."""
         _check_mode(mode)
         return self._graph(*self.kneighbors(X, n_neighbors), mode)
 
+    @with_default_floats
     def radius_neighbors(self, X=None, radius: float = 1.0, return_distance: bool = True, sort_results=True):
         """The distances to, and row numbers of, the fitted points within `radius` of each row of `X`.
 
@@ -136,6 +143,7 @@ class KNeighborsTransformer(ClassNamePrefixFeaturesOutMixin, TransformerMixin, B
             rows[at], distances[at] = found[at]
         return (distances, rows) if return_distance else rows
 
+    @with_default_floats
     def radius_neighbors_graph(
         self, X=None, radius: float = 1.0, mode: Mode = "connectivity", sort_results=True
     ):
@@ -221,6 +229,7 @@ class KNeighborsTransformer(ClassNamePrefixFeaturesOutMixin, TransformerMixin, B
     def __getstate__(self):
         return {name: value for name, value in super().__getstate__().items() if name != "_index"}
 
+    @with_default_floats
     def __setstate__(self, state):
         super().__setstate__(state)
         if "_fit_X" in state:

@@ -18,6 +18,7 @@ import textwrap
 from kestrel import errors
 from kestrel.cli.notes import NOTES
 from kestrel.core.command_line import Parser
+from kestrel.core.floats import with_default_floats
 
 COMMANDS = [
     # One module of this package on each line, in the order of the help text.
@@ -126,6 +127,7 @@ def _as_utf8(error: UnicodeEncodeError) -> tuple[bytes, int]:
     return error.object[error.start : error.end].encode(errors="surrogateescape"), error.end
 
 
+@with_default_floats
 def main(argv: list[str] | None = None) -> int:
     """Runs one command. With KESTREL_TRACEBACK set, errors keep their tracebacks."""
     if argv is None and sys.argv[1:2] in (["host"], ["node"]):

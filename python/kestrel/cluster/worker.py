@@ -22,6 +22,7 @@ from kestrel.cluster.processes import ProcessRegistry, confine, log_to_stderr
 from kestrel.cluster.verify import reads
 from kestrel.cluster.verify import service as verifier
 from kestrel.core.background import keep_running
+from kestrel.core.floats import with_default_floats
 from kestrel.core.system import Process, wait_for_any
 from kestrel.errors import ConflictError, UnavailableError
 from kestrel.runtime.worker import CALLS_MAX, TRIM_SECONDS, TaskRunner
@@ -51,6 +52,7 @@ class NodeWorker(TaskRunner):
     #: The CPU clock of the one thread that runs `call`, once it has.
     _call_clock: int | None = None
 
+    @with_default_floats
     def join(self, config_path: str, node_name: str, incarnation: int, epoch: int, actor_name: str) -> int:
         """Becomes the worker of that stay of the node. Returns the revision at which all can see it."""
         config = Config.load(config_path)
@@ -139,6 +141,7 @@ class NodeWorker(TaskRunner):
             ).start()
 
     @ray.method(concurrency_group="calls")
+    @with_default_floats
     def call(self, function, *arguments):
         """Calls `function(config, node, *arguments)` here, beside this node's files."""
         self._call_clock = time.pthread_getcpuclockid(threading.get_ident())

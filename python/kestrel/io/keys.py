@@ -60,12 +60,13 @@ def as_bytes(keys: pa.Array) -> pa.Array:
     return keys.cast(pa.large_binary()).fill_null(b"")
 
 
-def hashes(keys: pa.Array) -> np.ndarray:
-    """A uint64 for each key. A null counts as empty."""
+def hashes(keys: pa.Array, *, loosely: bool = False) -> np.ndarray:
+    """A uint64 for each key. A null counts as empty. `loosely` gives two for each, which its other spellings may share."""
     keys = as_bytes(keys)
     _, offsets, data = keys.buffers()
     offsets = np.frombuffer(offsets, np.int64, len(keys) + 1, 8 * keys.offset)
-    return np.frombuffer(_native.hash_keys(np.frombuffer(data or b"", np.uint8), offsets), np.uint64)
+    each_of = _native.hash_loosely if loosely else _native.hash_keys
+    return np.frombuffer(each_of(np.frombuffer(data or b"", np.uint8), offsets), np.uint64)
 
 
 def find_repeat(

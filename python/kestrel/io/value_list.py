@@ -19,8 +19,11 @@ _SEPARATORS = ",;\t|"
 _OTHER_SEPARATOR = re.compile(r"[;\t|]")
 _EMPTY_ROW = re.compile(r'[\s,;|"]*')
 _DIGIT = re.compile(r"\d")
-#: It has a digit, but is no phrase, as the name `Unnamed: 0` is.
-_LIKE_A_CARD = re.compile(r"(?!.*[a-z]:? ).*\d")
+_WORD = re.compile(r"[^\W\d]{2}")
+#: It has a digit, but is no phrase, as the name `Unnamed: 0` is, and no word with a small number, as `last4` is.
+_LIKE_A_CARD = re.compile(r"(?!.*[a-z]:? |[^\W\d]{3,}\d\d?[^\d]*\Z).*\d")
+#: How the header of a list that Kestrel wrote ends. Its cells are whatever the points had.
+_OWN_HEADER = re.compile(r"[^\n]*,reason,k_distance,neighbors\r?\n")
 
 
 class Cell(str):
@@ -64,19 +67,22 @@ def read_values(path: str, column: str, kind: str = "") -> list[Any]:
         data = Path(path).read_bytes()
         if data.startswith(b"PAR1"):
             return _from_parquet(data, path, column)
-        if b"\0" in data:
+        is_own = bool(_OWN_HEADER.match(text := data.decode("utf-8-sig")))
+        if "\0" in text and not is_own:
             raise UnicodeError
-        cells = list(_from_text(data.decode("utf-8-sig"), path, column))
+        cells = list(_from_text(text, path, column, is_own))
     except OSError as error:
         raise InputError(f"cannot read {path}: {error.strerror or error}") from None
     except UnicodeError:
         raise InputError(f"{path} is neither UTF-8 text nor Parquet; save it as CSV in UTF-8") from None
+    has_own_names = is_own and any(map(_WORD.search, cells))
     for cell in filter(is_rounded, cells):
         # No program shortens a number to 3e48, but a code may look so. Kestrel itself writes a float of 1e+16 or more so.
         is_own_float = (
             kind in ("float", "double") and "e" in cell and abs(float(cell.replace(",", "."))) >= 1e16
         )
-        if not (is_own_float or (kind == "string" and cell.isalnum())):
+        is_own_name = has_own_names and not re.search("[.,]", cell)
+        if not (is_own_float or (kind == "string" and (cell.isalnum() or is_own_name))):
             raise InputError(f"a spreadsheet has rounded {quoted(cell)}; save that column as text")
     return cells
 
@@ -99,17 +105,19 @@ def _from_parquet(data: bytes, path: str, column: str) -> list[Any]:
     import pyarrow as pa
     import pyarrow.parquet as pq
 
+    from kestrel.io.keys import plain
+
     try:
         table = pq.ParquetFile(pa.BufferReader(data)).read()
     except pa.ArrowException as error:
         raise InputError(f"cannot read {path}: {error}") from None
     if (place := _place(column, table.column_names, path)) is None:
         raise InputError(f"{path} has no column {column}, only {', '.join(table.column_names)}")
-    values = table.column(place).drop_null()
+    values = plain(table.column(place).combine_chunks()).drop_null()
     if pa.types.is_integer(values.type):
         return list(values.to_pylist())
-    is_text = re.match(r"(dictionary<values=)?(large_)?string", str(values.type))
-    return [_cell(text, path) for text in texts(values)] if is_text else list(values)
+    is_text = values.type in (pa.string(), pa.large_string())
+    return [_cell(text, path) for text in texts(pa.chunked_array([values]))] if is_text else list(values)
 
 
 def _header(line: str, path: str, column: str) -> tuple[str, int, int] | None:
@@ -121,7 +129,7 @@ def _header(line: str, path: str, column: str) -> tuple[str, int, int] | None:
     return None
 
 
-def _from_text(text: str, path: str, column: str) -> Iterator[Cell]:
+def _from_text(text: str, path: str, column: str, is_own: bool) -> Iterator[Cell]:
     def refusal(fault: str) -> InputError:
         return InputError(
             f"{path}, line {start + 1}: {lines[start].strip()[:80]!r} {fault}; give one value on each line, "
@@ -141,7 +149,8 @@ def _from_text(text: str, path: str, column: str) -> Iterator[Cell]:
                 is_split = width == 1 and not own[0].startswith('"') and _OTHER_SEPARATOR.search(value)
                 is_unfit = is_split or len(row) < width or any(row[width:])
                 # A row with a card is no header, though its country may be called ID.
-                if (is_unfit or not _LIKE_A_CARD.match(value)) and _header(own[0], path, column):
+                is_row = row[-1] != "neighbors" if is_own else _LIKE_A_CARD.match(value)
+                if (is_unfit or not is_row) and _header(own[0], path, column):
                     raise refusal("is a header, but not the first line")
                 if is_unfit:
                     raise refusal("does not fit the header" if header else "is more than one value")

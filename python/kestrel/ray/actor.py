@@ -18,6 +18,7 @@ from ray.exceptions import ActorUnschedulableError, RayActorError
 
 from kestrel import _native
 from kestrel.core.background import keep_running
+from kestrel.core.floats import with_default_floats
 from kestrel.core.result_format import ENGINE_ID_TYPE
 from kestrel.core.system import ThreadTime, allow_many_connections, thread_times
 from kestrel.errors import InputError, UnavailableError
@@ -99,6 +100,7 @@ class JobWorker(TaskRunner):
     _place: dict | None = None
 
     @ray.method(concurrency_group="start")
+    @with_default_floats
     def start(self, name: str, config: WorkerConfig) -> dict:
         """Checks that it can read the input and write the output, and then serves. Returns where it is.
 
@@ -173,10 +175,12 @@ class JobWorker(TaskRunner):
         """How its threads have fared, by which the driver tells a starved worker from a hung one."""
         return thread_times()
 
+    @with_default_floats
     def run(self, assignment: str) -> tuple[str, dict[int, int]]:
         """A task's receipt, with the digests of the shards loaded so far, which must outlive this worker."""
         return super().run(assignment), self._config.input.digests.copy()
 
+    @with_default_floats
     def reread_input(self) -> dict[int, int]:
         """The digests of the shards that it has loaded. Raises `InputError` if one has other rows by now."""
         digests = self._config.input.digests.copy()
@@ -185,6 +189,7 @@ class JobWorker(TaskRunner):
         return digests
 
     @ray.method(concurrency_group="uploads")
+    @with_default_floats
     def upload(self, name: str, rows: ScratchFile, scores: ScratchFile | None, kept: bytes | None) -> Stored:
         """Writes a file of the result to the store, as its readers want it.
 

@@ -175,7 +175,7 @@ class Filter:
             if operator != "=" or kind is None or not (pa.types.is_integer(kind) or kind in _HASHED):
                 continue
             with contextlib.suppress(*_UNFIT):  # `passing` words the error.
-                wanted = _value_set(pa.chunked_array([], kind), values)
+                wanted = value_set(pa.chunked_array([], kind), values)
                 if not wanted.null_count:
                     numbers = hashes(wanted) if kind in _HASHED else wanted.to_numpy().astype(np.uint64)
                     return Among(name, numbers, kind in _HASHED)
@@ -187,7 +187,7 @@ class Filter:
         if operator in _ORDERS:
             return _in_order(column, operator, values[0])
         if (wanted := self._sets.get(number)) is None:
-            wanted = self._sets[number] = _value_set(column, values)
+            wanted = self._sets[number] = value_set(column, values)
         for meant in self._doubts[number] if column.type == pa.string() else ():
             if pc.any(pc.equal(column, meant)).as_py():
                 name = self.conditions[number].column
@@ -209,7 +209,7 @@ def _first_unfit(column: pa.ChunkedArray, operator: str, values: list[Any]) -> A
     while len(values) > 1 and operator not in _ORDERS:
         half = values[: len(values) // 2]
         try:
-            _value_set(column, half)
+            value_set(column, half)
             values = values[len(half) :]
         except _UNFIT:
             values = half
@@ -249,7 +249,27 @@ def as_text(value: Any) -> str:
     return texts(pa.chunked_array([pa.repeat(scalar if is_bytes else scalar.cast(pa.string()), 1)]))[0]
 
 
-def _value_set(column: pa.ChunkedArray, values: list[Any]) -> pa.Array:
+def written_values(test: Condition, kind: pa.DataType | None) -> list[str | None]:
+    """The test's distinct values in order, as texts that mean the same to a column of this type, or of a wider one.
+
+    Raises `InputError` for one that the column cannot be compared with. `kind` is None for a type that is not plain.
+    """
+    written = {str(value) for value in test.values if isinstance(value, str) or type(value) is int}
+    others = [value for value in test.values if not (isinstance(value, str | None) or type(value) is int)]
+    has_null = any(value is None for value in test.values)
+    if kind is None:
+        written.update(map(as_text, others))
+    else:
+        Filter([test]).passing(pa.table({test.column: pa.array([], kind)}))
+        typed = value_set(pa.chunked_array([], kind), others)
+        has_null, typed = has_null or bool(typed.null_count), typed.drop_null()
+        written.update(texts(pa.chunked_array([typed])))
+    if kind not in (pa.string(), pa.binary()):
+        written = set(map(str.strip, written))
+    return [*[None] * has_null, *sorted(written)]
+
+
+def value_set(column: pa.ChunkedArray, values: list[Any]) -> pa.Array:
     """Each value is one that the column could hold, or the text that `outliers` lists for one."""
     plain, values = comparable(column), spellings(values)
     is_text = plain.type in (pa.string(), pa.binary())

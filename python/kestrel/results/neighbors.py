@@ -6,6 +6,7 @@ from dataclasses import dataclass, field, replace
 import numpy as np
 import pyarrow as pa
 
+from kestrel.core.floats import with_default_floats
 from kestrel.core.parallel import in_parallel
 from kestrel.errors import UnavailableError
 from kestrel.results import ranking
@@ -52,6 +53,7 @@ class Neighbors:
     #: The neighbours and distances behind the scores, where the lists hold only each point itself.
     _unlisted: tuple[np.ndarray, np.ndarray] | None = field(default=None, repr=False, kw_only=True)
 
+    @with_default_floats
     def outliers(self, top: int = 5000, *, where=None, by: str | None = None) -> pa.Table:
         """The points with the highest scores. See `kestrel.outliers`."""
         others = slice(int(self.includes_self), None)

@@ -7,6 +7,8 @@ from collections.abc import Iterable, Mapping, Sequence
 from contextlib import AbstractContextManager, nullcontext
 from typing import TYPE_CHECKING, Any
 
+from kestrel.core.floats import with_default_floats
+
 if TYPE_CHECKING:
     import pyarrow as pa
 
@@ -26,6 +28,7 @@ class Questions(ABC):
         """Surrounds each use of `rows`, so that a result which is replaced meanwhile can say so."""
         return nullcontext()
 
+    @with_default_floats
     def outliers(
         self,
         top: int = 5000,
@@ -52,6 +55,7 @@ class Questions(ABC):
             earlier = None if new_since is None else new_since.rows
             return ranking.rank(self.rows, top, conditions.reusable(where), batch, by, exclude, earlier)
 
+    @with_default_floats
     def count_held(self, column: str, values: Iterable[Any], batch: str | Sequence[str] | None = None) -> int:
         """How many of these values of a column some point has, or with `batch`, some point of those batches."""
         from kestrel.results.exclusions import held
@@ -64,6 +68,7 @@ class Questions(ABC):
             batches = batch_names(self.rows, [batch] if isinstance(batch, str) else list(batch))
             return len(held(self.rows, column, list(values), batches)) if batches else 0
 
+    @with_default_floats
     def groups(self, members: int | None = None, *, by: str | None = None) -> pa.Table:
         """The groups of near-duplicates, or the points of one, as `kestrel.groups` gives them."""
         from kestrel.results.groups import groups
@@ -71,6 +76,7 @@ class Questions(ABC):
         with self.reading():
             return groups(self.rows, members, by)
 
+    @with_default_floats
     def explain(self, where: Where, top: int = 3, *, batch: str | Sequence[str] | None = None) -> pa.Table:
         """The worst points that match, with their neighbours, as `kestrel.explain` gives them."""
         from kestrel.results.conditions import reusable
@@ -79,6 +85,7 @@ class Questions(ABC):
         with self.reading():
             return explain(self.rows, reusable(where), top, batch)
 
+    @with_default_floats
     def score(self, new: Any, *, points: Any = None, keep: Any = (), **reading: Any) -> pa.Table:
         """Neighbours and scores for new points, as `kestrel.score` gives them. A job reads its `points` from its batches."""
         from kestrel.results.late_points import score

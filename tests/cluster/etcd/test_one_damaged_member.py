@@ -216,15 +216,25 @@ def test_a_damaged_record_of_a_job_misleads_no_listing_no_backup_and_no_deletion
     assert records.find(connect(rig.config, patience=120), "night").folder == folder
 
 
-def test_a_run_says_why_it_waits_if_no_member_can_read_the_record_of_another_job(start_rig):
+def test_a_record_that_no_member_can_read_stops_only_its_own_job_and_can_be_deleted(start_rig):
     rig = start_rig(2)
     rig.client.ingest("cards", rig.points(100))
-    rig.etcd.txn(then=[Put(keys.JOBS + "old", None)._replace(text="{|")])
-    run = rig.kestrel("run", "cards", "--job=night", "--k=2", check=False)
+    rig.client.run("cards", "done", k=2)
+    rig.arm("commit.before")
+    client.submit(rig.etcd, "old", "cards", JobOptions(k=2))
+    held = rig.caught("commit.before")
+    for job in "done", "old":
+        rig.etcd.txn(then=[Put(keys.JOBS + job, None)._replace(text="{|")])
+    held.unlink()
+    assert len(rig.client.run("cards", "night", k=2)) == 100
+    run = rig.kestrel("run", "cards", "--job=old", "--k=2", check=False)
     assert run.returncode == UNAVAILABLE and "etcd is damaged: its record 'jobs/old'" in run.stderr
 
-    rig.etcd.delete(keys.JOBS + "old")
-    assert len(rig.client.run("cards", "night", k=2)) == 100
+    for job in "done", "old":
+        rig.kestrel("delete", job)
+    assert [job["id"] for job in rig.client.jobs()] == ["night"]
+    assert not rig.etcd.list(keys.PINS) and not rig.etcd.list(keys.WRITING)
+    rig.until(lambda: len([each for each in rig.folders_on_disks() if each.startswith("job-")]) == 1)
 
 
 def test_an_unreadable_dropped_batch_holds_up_no_collection(start_rig):

@@ -7,7 +7,7 @@ from kestrel import _native
 from kestrel.cluster.catalog import catalog, keys
 from kestrel.cluster.catalog.manifest import DurableFile, Result
 from kestrel.cluster.catalog.records import Job
-from kestrel.cluster.errors import Garbled
+from kestrel.cluster.errors import Garbled, Rejected
 from kestrel.cluster.etcd import Absent, Etcd, Mirror, Put, parts
 from kestrel.cluster.jobs.commit import commit_writes
 from kestrel.cluster.repair.unused_parts import UnusedParts
@@ -70,3 +70,16 @@ def test_a_damaged_part_is_not_believed(etcd):
     etcd.put(part.key, "b" + part.value[1:])
     with pytest.raises(Garbled):
         etcd.get("record")
+
+
+def test_a_value_of_more_parts_than_one_request_can_read_is_read(etcd, monkeypatch):
+    monkeypatch.setattr(parts, "PART_BYTES", 10_000)
+    etcd.put("record", value := random.Random(0).randbytes(1_000_000).hex())
+    assert etcd.get("record").value == value
+
+
+def test_a_value_beyond_the_limit_is_refused_before_any_part_is_written(etcd, monkeypatch):
+    monkeypatch.setattr(parts, "VALUE_BYTES_MAX", 1_999_999)
+    with pytest.raises(Rejected, match="holds up to 1,999,999"):
+        etcd.put("record", "a" * 2_000_000)
+    assert not etcd.list("")

@@ -18,7 +18,7 @@ use parquet::file::writer::{SerializedColumnWriter, SerializedFileWriter};
 use parquet::schema::types::SchemaDescriptor;
 use twox_hash::XxHash3_64;
 
-use super::Key;
+use super::{Key, LooseHasher};
 use crate::lookup::{BlobCursor, no_such_row};
 
 /// The rows that are decoded at a time.
@@ -51,7 +51,11 @@ impl Table {
     /// Calls `visit` with each row's position and number. Returns false if the file has no such key.
     pub fn numbers(&self, key: &Key, mut visit: impl FnMut(u32, u64)) -> Result<bool> {
         let Some(leaf) = self.leaf(&key.column) else { return Ok(false) };
-        let (column, hash) = (self.schema().column(leaf), XxHash3_64::oneshot);
+        let (column, mut loose) = (self.schema().column(leaf), LooseHasher::default());
+        let mut visit_hashes = |at, value: &[u8]| match key.is_loose {
+            true => loose.hashes(value).into_iter().for_each(|hash| visit(at, hash)),
+            false => visit(at, XxHash3_64::oneshot(value)),
+        };
         match (column.physical_type(), column.converted_type(), key.is_hashed) {
             (_, ConvertedType::DECIMAL, _) => return Ok(false),
             (Type::INT32, ConvertedType::UINT_32, false) => {
@@ -60,10 +64,10 @@ impl Table {
             (Type::INT32, _, false) => self.values::<Int32Type>(leaf, |at, &value| visit(at, value as u64)),
             (Type::INT64, _, false) => self.values::<Int64Type>(leaf, |at, &value| visit(at, value as u64)),
             (Type::BYTE_ARRAY, _, true) => {
-                self.values::<ByteArrayType>(leaf, |at, value| visit(at, hash(value.data())))
+                self.values::<ByteArrayType>(leaf, |at, value| visit_hashes(at, value.data()))
             }
             (Type::FIXED_LEN_BYTE_ARRAY, _, true) => {
-                self.values::<FixedLenByteArrayType>(leaf, |at, value| visit(at, hash(value.data())))
+                self.values::<FixedLenByteArrayType>(leaf, |at, value| visit_hashes(at, value.data()))
             }
             _ => return Ok(false),
         }

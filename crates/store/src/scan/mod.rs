@@ -3,6 +3,7 @@
 //! An answer is a few arrays of little-endian numbers, or a small Parquet file. `python/kestrel/cluster/storage/scans.py` asks.
 
 mod columns;
+mod loose;
 mod nearest;
 
 use base64::prelude::{BASE64_STANDARD, Engine};
@@ -15,6 +16,7 @@ use serde::{Deserialize, Serialize};
 use crate::lookup::BlobCursor;
 use crate::{Checksum, Folder, Name, Result};
 use columns::Table;
+pub use loose::LooseHasher;
 use nearest::{Balls, Nearest, Search};
 
 /// Once the answers have this many bytes, the remaining files are left for another request.
@@ -59,6 +61,9 @@ impl From<Packed> for String {
 pub struct Key {
     column: String,
     is_hashed: bool,
+    /// Text and bytes then have the numbers of a [`LooseHasher`] instead, which may be two.
+    #[serde(default)]
+    is_loose: bool,
 }
 
 /// What to find in each file. Positions are ascending u32, and numbers are u64.
@@ -132,7 +137,7 @@ fn answer(scan: &Scan, wanted: &FxHashSet<u64>, blob: &BlobCursor) -> ParquetRes
     let among = |key| -> ParquetResult<Option<Vec<u32>>> {
         let mut positions = Vec::new();
         let has_numbers = table.numbers(key, |position, number| {
-            if wanted.contains(&number) {
+            if wanted.contains(&number) && positions.last() != Some(&position) {
                 positions.push(position);
             }
         })?;

@@ -73,6 +73,8 @@ SET_BACK = "set-back"
 GENERATIONS = "generations/"
 #: `kestrel.cluster.catalog.records` describes these.
 JOBS = "jobs/"
+#: Begins the name of each folder that holds a list for `--without`. It is never sealed: see `jobs/stored_list.py`.
+LIST = "list"
 
 
 def known(folder: str) -> str:

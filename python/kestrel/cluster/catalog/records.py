@@ -13,6 +13,7 @@ cancelled job keeps its pin, unless it `is_unpinned`, and is queued again: in it
 
 from __future__ import annotations
 
+import contextlib
 from dataclasses import asdict, dataclass, field, replace
 
 from kestrel.cluster import schema
@@ -30,6 +31,8 @@ QUEUED, RUNNING, COMMITTED, FAILED, CANCELLED = "queued", "running", "committed"
 _STATES = (QUEUED, RUNNING, COMMITTED, FAILED, CANCELLED)
 ACTIVE = (QUEUED, RUNNING)
 LAST_ROUND = 4
+#: Begins the error of a job that never ran, because a value of its list only resembles a row's.
+MISSPELT = "the list for --without is refused: "
 
 
 @dataclass(frozen=True)
@@ -69,8 +72,9 @@ class Job:
     keeps_place: bool = False
     #: The first and the last day whose batches it was given, if they were named.
     days: list[str] | None = None
-    #: Until it commits, the packed values whose rows it leaves out. Its options have their digest.
-    without: str | None = field(default=None, repr=False)
+    #: While it is active, where the values lie whose rows it leaves out: see `jobs/stored_list.py`. Its options have
+    #: their digest. A record that 0.5 wrote has the packed values themselves.
+    without: dict | str | None = field(default=None, repr=False)
     #: For a replacement, the folder of the result that it is to replace, and whether it has other batches than that.
     #: See `jobs/replacement.py`.
     replaces: str | None = None
@@ -126,6 +130,8 @@ class Job:
         """The write of this record with `changes` to its fields."""
         fields = asdict(replace(self, **changes))
         del fields["pinned"], fields["revision"]
+        if fields["state"] not in ACTIVE:
+            fields["without"] = None
         return Put(JOBS + self.id, fields.pop("_unknown") | fields)
 
     def failure(self, reason: str, *, unpins: bool = False) -> list[Clause]:
@@ -163,18 +169,31 @@ def history(etcd: Etcd, job_id: str) -> dict:
 def next_job(entries: dict[str, Entry]) -> Job | None:
     """Among those of the highest priority: one that is running, or was, or else the one that has been queued longest."""
 
-    def place(entry: Entry) -> tuple[int, bool, bool, int]:
-        priority = entry.value.get("priority")
-        rank = PRIORITIES.index(priority if priority in PRIORITIES else "normal")
-        return -rank, _state(entry) != RUNNING, not entry.value.get("keeps_place"), entry.modified
+    def place(job: Job) -> tuple[int, bool, bool, int]:
+        rank = PRIORITIES.index(job.priority if job.priority in PRIORITIES else "normal")
+        return -rank, job.state != RUNNING, not job.keeps_place, job.revision
 
-    active = [entry for entry in entries.values() if _state(entry) in ACTIVE]
-    return Job.decode(min(active, key=place)) if active else None
+    return min(_active(entries), key=place, default=None)
 
 
 def running(entries: dict[str, Entry]) -> list[Job]:
     """There is at most one."""
-    return [Job.decode(entry) for entry in entries.values() if _state(entry) == RUNNING]
+    return [job for job in _active(entries) if job.state == RUNNING]
+
+
+def _active(entries: dict[str, Entry]) -> list[Job]:
+    """A damaged record stops its own job, and no other."""
+    jobs = []
+    for entry in entries.values():
+        with contextlib.suppress(Garbled):
+            if _state(entry) in ACTIVE:
+                jobs.append(Job.decode(entry))
+    return jobs
+
+
+def readable(etcd: Etcd) -> dict[str, Entry]:
+    """The jobs' records, as `next_job` and `running` take them."""
+    return {entry.key: entry for entry in etcd.readable(JOBS).reads[0]}
 
 
 def overview(etcd: Etcd) -> list[dict]:

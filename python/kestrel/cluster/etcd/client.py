@@ -177,6 +177,7 @@ class Etcd:
         self.seconders: majority.Seconders | None = None
         #: Set while it reads for a vote.
         self.ballot: majority.Ballot | None = None
+        self._skips_garbled = False
 
     def anew(self) -> Self:
         """A client on the same connection, for an operation that begins now."""
@@ -234,6 +235,15 @@ class Etcd:
                     member.report_disagreement()
                     return found
             raise
+
+    def readable(self, prefix: str) -> Outcome:
+        """The entries under `prefix`, but for any that no member can read. No promise may rest on it."""
+        gets = [Get(prefix, prefix=True)]
+        with contextlib.suppress(Garbled):
+            return self.txn(then=gets, fast=True)
+        lenient = copy.copy(self)
+        lenient._skips_garbled = True
+        return lenient.txn(then=gets, fast=True)
 
     def leave_damaged_member(self) -> bool:
         """Whether the member that has been answering differs from two others. If so, they answer from now on."""
@@ -338,7 +348,15 @@ class Etcd:
 
     def _ask(self, parts: Sequence[Sequence[tuple]], idempotent: bool) -> Outcome:
         succeeded, revision, reads = self._reply(*parts, idempotent=idempotent)
-        return Outcome(succeeded, revision, [[self._entry(*raw) for raw in found] for found in reads])
+        return Outcome(succeeded, revision, [[*self._entries(found)] for found in reads])
+
+    def _entries(self, found: Sequence[tuple]) -> Iterator[Entry]:
+        for raw in found:
+            try:
+                yield self._entry(*raw)
+            except Garbled:
+                if not self._skips_garbled:
+                    raise
 
     def _reply(self, *parts: Sequence[tuple], idempotent: bool) -> tuple[bool, int, list]:
         while True:
@@ -466,9 +484,11 @@ class Etcd:
 
     def _joined(self, key: str, pointer: parts.Pointer) -> str:
         """The text that a pointer stands for. The second try is for a member that lags behind the one that gave it."""
+        gets, step = list(map(Get, pointer.keys(key))), parts.PARTS_AT_ONCE
         for fast in (True, False):
             try:
-                found = self._send([], [Get(part) for part in pointer.keys(key)], [], True, fast).reads
+                shares = (gets[at : at + step] for at in range(0, len(gets), step))
+                found = [each for share in shares for each in self._send([], share, [], True, fast).reads]
             except UnavailableError as error:  # The transaction that met the pointer may have written, too.
                 raise error if isinstance(error, Unknown) else Unknown(str(error)) from None
             text = "".join(str(entry.value) for entries in found for entry in entries)
@@ -482,18 +502,26 @@ class Mirror:
 
     `on_change` is called, on the mirror's thread, after the first load and after every change.
     Unless it `resumes`, it loads everything again from the next member, so that it keeps nothing of a damaged one.
+    One that `skips_damage` goes on without a record that no member can read, by loading the others again and again.
     """
 
     def __init__(
-        self, etcd: Etcd, prefix: str, on_change: Callable[[], None] | None = None, *, resumes: bool = True
+        self,
+        etcd: Etcd,
+        prefix: str,
+        on_change: Callable[[], None] | None = None,
+        *,
+        resumes: bool = True,
+        skips_damage: bool = False,
     ) -> None:
+        self._skips_damage = skips_damage
         self._etcd, self._prefix, self._on_change, self._resumes = etcd, prefix, on_change, resumes
         self._entries: dict[str, Entry] = {}
         self._changed = threading.Condition()
         self._closed = False
         #: 0 until the first load.
         self.revision = 0
-        #: Why it follows no longer, while no member of etcd can read one of the records.
+        #: The error, while no member of etcd can read one of the records.
         self.damage: Garbled | None = None
         threading.Thread(target=self._follow, name=f"mirror {prefix}", daemon=True).start()
 
@@ -519,17 +547,23 @@ class Mirror:
                 level = logging.WARNING if damage and not self.damage else logging.DEBUG
                 log.log(level, "cannot load %s: %s", self._prefix, error)
                 self.damage = damage
+                if damage and self._skips_damage:
+                    with contextlib.suppress(KestrelError):
+                        self._load(self._etcd.readable(self._prefix))
                 # Every host follows some key, so in a large cluster all would greet a new etcd together.
                 time.sleep(0.2 + random.uniform(0, self._etcd.lease_seconds_min // 4))
                 continue
             self.damage = None
-            self._publish({entry.key: entry for entry in loaded.reads[0]}, loaded.revision)
+            self._load(loaded)
             for changes in self._changes(loaded.revision):
                 if self._closed:
                     return
                 if changes:
                     self._apply(changes)
             time.sleep(0.02)
+
+    def _load(self, loaded: Outcome) -> None:
+        self._publish({entry.key: entry for entry in loaded.reads[0]}, loaded.revision)
 
     def _changes(self, after_revision: int) -> Iterator[list[tuple[bool, Entry]]]:
         return self._etcd.changes(self._prefix, after_revision, resumes=self._resumes)

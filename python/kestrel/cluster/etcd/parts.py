@@ -12,11 +12,17 @@ import hashlib
 import secrets
 from typing import NamedTuple
 
+from kestrel.cluster.errors import Rejected
+
 PREFIX = "parts/"
 #: etcd's default, which is all that can be assumed of one that the user brings.
 DEFAULT_REQUEST_BYTES_MAX = 3 << 19
 #: As a string of JSON, a part may be twice as long.
 PART_BYTES = DEFAULT_REQUEST_BYTES_MAX // 3
+#: One request reads this many parts. etcd takes up to 128 operations in each.
+PARTS_AT_ONCE = 32
+#: No larger value is written, since each version of it stays in etcd until a compaction. Any size can be read.
+VALUE_BYTES_MAX = 256 << 20
 #: How a pointer begins. It is no JSON, so a release that knows nothing of parts acts on no such record.
 _MARK = "in parts "
 
@@ -64,6 +70,10 @@ def digest(key: str, text: str) -> str:
 
 def split(key: str, text: str) -> tuple[Pointer, dict[str, str]]:
     """A new pointer, and the text of each of its parts by its key."""
+    if len(text) > VALUE_BYTES_MAX:
+        raise Rejected(
+            f"the record {key} would take {len(text):,} bytes, and the catalog holds up to {VALUE_BYTES_MAX:,}"
+        )
     pieces = [text[start : start + PART_BYTES] for start in range(0, len(text), PART_BYTES)]
     pointer = Pointer(secrets.token_hex(8), len(pieces), digest(key, text))
     return pointer, dict(zip(pointer.keys(key), pieces, strict=True))

@@ -11,11 +11,13 @@ from dataclasses import asdict, replace
 from kestrel import _native
 from kestrel.cluster import schema
 from kestrel.cluster.catalog import catalog, datasets, keys, records, suspension
+from kestrel.cluster.catalog.manifest import Result
 from kestrel.cluster.catalog.records import COORDINATOR, FORECASTS, JOBS, LAST_DELETION, PROGRESS, Job
-from kestrel.cluster.errors import NoSuchJob, Restored, Unknown
+from kestrel.cluster.errors import Garbled, NoSuchJob, Restored, Unknown
 from kestrel.cluster.etcd import Clause, Delete, Entry, Etcd, Exists, Get, Mirror, Modified, Put, Session
 from kestrel.cluster.jobs import replacement, resumption
 from kestrel.cluster.jobs.query_batches import query_batches
+from kestrel.cluster.jobs.stored_list import Offer
 from kestrel.cluster.jobs.window import EVERY_DAY, Window
 from kestrel.cluster.restore import completeness
 from kestrel.core.options import PRIORITIES, JobOptions
@@ -37,7 +39,7 @@ def submit(
     same_batches: bool = False,
     priority: str | None = None,
     window: Window = EVERY_DAY,
-    without: str | None = None,
+    without: Callable[[], Offer] = Offer,
 ) -> Job:
     """Queues a new job on the batches acknowledged so far, or a failed one on those it had. If one of those has
     been dropped, that takes `same_batches`. A job that is queued, running or committed is returned as it is.
@@ -76,14 +78,15 @@ def submit(
             raise UnavailableError(
                 f"dataset {dataset} kept changing, or etcd is damaged, and job {job_id} was not queued; try again"
             )
+        listed = without()
         if old and pin and resumption.is_possible(etcd, old):
-            job, writes = resumption.requeued(etcd, old)
+            job, writes = resumption.requeued(etcd, replace(old, without=listed.place))
         else:
             # No request is sent twice: the first may have landed, and its folder have died since.
             folder, revision = catalog.new_folder("job"), old.revision if old else 0
             job = Job(job_id, dataset, asdict(options), folder, submitted=time.time(), revision=revision)
             days = old.days if old and pin else window.days
-            job = replace(job, priority=priority or (old or job).priority, days=days, without=without)
+            job = replace(job, priority=priority or (old or job).priority, days=days, without=listed.place)
             writes = queue_writes(etcd, job, after=old)
         offered.add(job.run)
         conditions.append(job.is_unchanged)
@@ -91,7 +94,7 @@ def submit(
             are_same, pin_writes = pinning(etcd, job, window, tries, is_renewed=bool(old))
             conditions, writes = conditions + are_same, writes + pin_writes
         try:
-            outcome = etcd.txn(conditions, writes + reads, reads)
+            outcome = etcd.txn([*conditions, *listed.conditions], [*writes, *listed.writes, *reads], reads)
         except Unknown:
             if time.monotonic() > deadline:
                 raise
@@ -219,13 +222,13 @@ def _follow(
     on_queued: Callable[[str], None],
 ) -> Job:
     changed = threading.Event()
-    jobs, progresses = Mirror(etcd, JOBS, changed.set), Mirror(etcd, PROGRESS + job.id, changed.set)
+    jobs = Mirror(etcd, JOBS, changed.set, skips_damage=True)
+    progresses = Mirror(etcd, PROGRESS + job.id, changed.set)
     vigil, shown = _Vigil(etcd, patience), None
     try:
         while job.is_active:
-            if not changed.wait(_QUIET_SECONDS):
-                if damage := jobs.damage:  # The coordinator cannot see the jobs either.
-                    raise damage
+            # While a record is damaged the mirror loads the others again and again, which is no news.
+            if not changed.wait(_QUIET_SECONDS) or jobs.damage:
                 vigil.check(f"job {job.id} may still commit, and the same command follows it again")
                 if jobs.revision < job.revision:
                     _check_not_set_back(etcd, job)
@@ -235,17 +238,21 @@ def _follow(
                 on_progress((shown := progress).value)
             if jobs.revision >= job.revision:
                 entries = jobs.entries()
-                entry = entries.get(JOBS + job.id)
+                # Its own record may be the damaged one.
+                entry = entries.get(JOBS + job.id) or etcd.get(JOBS + job.id)
                 if entry is None:
                     raise JobFailedError(f"job {job.id} was deleted")
                 job = _same_job(job, Job.decode(entry))
-                if job.state == records.QUEUED and (ahead := records.next_job(entries)).id != job.id:
+                if job.state == records.QUEUED and (ahead := records.next_job(entries) or job).id != job.id:
                     on_queued(ahead.id)
     finally:
         jobs.close()
         progresses.close()
     if job.state == records.CANCELLED:
         raise JobFailedError(f"job {job.id} was cancelled; the same command runs it again")
+    if job.state == records.FAILED and job.error.startswith(records.MISSPELT):
+        delete_exactly(etcd, job)  # It never ran, and a mended list makes another job.
+        raise InputError(job.error)
     if job.state == records.FAILED:
         raise JobFailedError(f"job {job.id} failed: {job.error}")
     catalog.confirm_sealed(etcd, job.folder)
@@ -341,7 +348,34 @@ def _confirm_ended(etcd: Etcd, job: Job, *, may_stay: bool) -> None:
 
 def delete(etcd: Etcd, job_id: str) -> None:
     """Forgets a job, stopping it if it runs. Its files are collected soon after."""
-    delete_exactly(etcd, records.find(etcd, job_id))
+    try:
+        job = records.find(etcd, job_id)
+    except Garbled:
+        return _delete_unreadable(etcd, job_id)
+    delete_exactly(etcd, job)
+
+
+def _delete_unreadable(etcd: Etcd, job_id: str) -> None:
+    """No member of etcd can read the job's record, so its result, its pin and its folder are found by their own keys."""
+    gets = [
+        Get(JOBS + job_id, keys_only=True),
+        Get(keys.PINS, True, keys_only=True),
+        Get(keys.result(job_id)),
+    ]
+    outcome = catalog.read(etcd, [*gets, Get(keys.writing("job-"), True, keys_only=True)])
+    found, pins, results, opened = outcome.reads
+    writes = [*deletion(), catalog.REMOVAL, Delete(JOBS + job_id), Delete(PROGRESS + job_id)]
+    writes += [Delete(pin.key) for pin in pins if pin.key.split("/", 2)[2] == job_id]
+    for result in (Result.decode(entry.value) for entry in results):
+        writes += catalog.delete_result(job_id, result.dataset, result.folder, is_committed=True)
+    others = etcd.readable(JOBS)
+    named = {keys.writing(entry.value.get("folder", "")) for entry in others.reads[0]}
+    for entry in opened if others.revision >= outcome.revision else ():
+        if entry.key not in named:
+            folder = entry.key.removeprefix(keys.WRITING)
+            writes += catalog.abandon_folder(folder) + suspension.unmark(folder)
+    if found and not etcd.txn([Modified(found[0].key, found[0].modified)], writes).succeeded:
+        raise UnavailableError(f"job {job_id} has just changed; try again")
 
 
 def delete_exactly(etcd: Etcd, job: Job) -> bool:

@@ -98,7 +98,6 @@ def commit_writes(
     summary = {name: value for name, value in report.items() if name not in _DETAILS}
     record = job.put(
         state=COMMITTED,
-        without=None,
         spec=job.spec | {"pace": None},
         summary=summary | {"plan": outline(report["plan"])},
     )

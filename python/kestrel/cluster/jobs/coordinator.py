@@ -21,6 +21,7 @@ from kestrel.cluster.catalog.records import COORDINATOR, FORECASTS, JOBS, Job
 from kestrel.cluster.context import Context
 from kestrel.cluster.errors import Garbled, Inconsistent, Outage, Rejected
 from kestrel.cluster.etcd import Entry, Leadership, Mirror, campaign
+from kestrel.cluster.jobs import stored_list
 from kestrel.cluster.jobs.execution import Execution
 from kestrel.cluster.jobs.reach import Missing, Reach
 from kestrel.cluster.jobs.roster import Roster
@@ -92,16 +93,20 @@ class _Coordinator:
         self._first: tuple[object, str | None] = (None, None)
         self._answering: set[str] = set()
         self._seat = Mirror(context.etcd, COORDINATOR)
-        self._jobs = Mirror(context.etcd, JOBS, resumes=False)
+        self._jobs = Mirror(context.etcd, JOBS, resumes=False, skips_damage=True)
         self._forecasts = Mirror(context.etcd, FORECASTS)
 
     def serve(self) -> bool:
         """Returns whether it missed some nodes as it left."""
         threading.Thread(target=self._serve_forecasts, name="forecasts", daemon=True).start()
         threading.Thread(target=self._tell_of_missed_nodes, name="missed", daemon=True).start()
-        busy_at = time.monotonic()
+        busy_at, tidied_at = time.monotonic(), 0
         try:
             while not self._must_leave():
+                if (revision := self._jobs.revision) != tidied_at:
+                    with contextlib.suppress(UnavailableError, Rejected):
+                        stored_list.release_unused(self._context.etcd)
+                        tidied_at = revision
                 if job := self._jobs.wait(records.next_job, timeout=0.5):
                     if self._make_way_for(job):
                         self._run(job)
@@ -138,12 +143,10 @@ class _Coordinator:
         return (is_current and (has_changed or self._is_outranked(job))) or self._must_leave()
 
     def _is_outranked(self, job: Job) -> bool:
-        """This is asked at every step. Another job's damaged record is no reason to stop."""
+        """This is asked at every step."""
         if (entries := self._jobs.entries()) is not self._first[0]:
-            self._first = entries, None
-            with contextlib.suppress(Garbled):
-                first = records.next_job(entries)
-                self._first = entries, first.id if first else None
+            first = records.next_job(entries)
+            self._first = entries, first.id if first else None
         return self._first[1] not in (None, job.id)
 
     def _make_way_for(self, job: Job) -> bool:

@@ -231,7 +231,7 @@ class Execution:
 
     def _goes_on(self, job: Job) -> bool:
         """Whether the job is to go on running, though this turn at it is over."""
-        first = records.next_job({entry.key: entry for entry in self._etcd.list(records.JOBS)})
+        first = records.next_job(records.readable(self._etcd))
         return first is not None and first.state == records.RUNNING and first.folder == job.folder
 
     def _guards(self, job: Job) -> list[Clause]:

@@ -17,9 +17,9 @@ from kestrel import _native
 from kestrel.cluster.catalog.manifest import DurableFile, Shard, Snapshot
 from kestrel.cluster.catalog.records import Job
 from kestrel.cluster.context import Context
+from kestrel.cluster.jobs.listed_rows import Listed
 from kestrel.cluster.jobs.repeated_keys import BatchReader
 from kestrel.cluster.jobs.repeats import Repeats
-from kestrel.cluster.jobs.without import Listed
 from kestrel.cluster.storage import left_out
 from kestrel.cluster.storage.left_out import Omission
 from kestrel.cluster.storage.upload import takers
@@ -44,7 +44,7 @@ class JobInput:
         if repeats:
             self._find_repeats(repeats, job)
         if job.without:
-            self._find_listed(Listed(self._reader, snapshot, job.without))
+            self._find_listed(Listed(self._etcd, self._reader, snapshot, job))
 
         omissions = {shard: self._omission(shard) for shard in snapshot.shards}
         shards = [shard for shard, omission in omissions.items() if omission.rows < shard.file.rows]
@@ -86,7 +86,7 @@ class JobInput:
             mask[positions] = True
             if len(positions):
                 self._listed[batch.name][file.name] = Omission.of_mask(mask)
-        self._fields["without"] = {"columns": listed.matches()}
+        self._fields["without"] = {"columns": listed.matches}
 
     def record(self) -> tuple[dict[str, Any], dict[DurableFile, list[Member]]]:
         """The report's fields. For the rows that those do not list, this stores files, and gives their holders."""

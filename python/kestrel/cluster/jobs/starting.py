@@ -5,9 +5,10 @@ Each step is one transaction that compares the records on which it was decided, 
 A refusal changes nothing: a job is given up only after every check of what is to take its place has passed.
 """
 
+import contextlib
 import time
 from collections.abc import Iterable
-from dataclasses import asdict, dataclass, replace
+from dataclasses import asdict, dataclass, field, replace
 from datetime import date
 from typing import Any
 
@@ -21,6 +22,7 @@ from kestrel.cluster.errors import Garbled, Unknown
 from kestrel.cluster.etcd import Clause, Etcd, Get
 from kestrel.cluster.jobs import client, replacement, resumption
 from kestrel.cluster.jobs.kept_check import require_kept_columns
+from kestrel.cluster.jobs.stored_list import StoredList
 from kestrel.cluster.jobs.window import EVERY_DAY, Window
 from kestrel.cluster.restore import completeness
 from kestrel.core.options import JobOptions, has_first_scores
@@ -47,7 +49,7 @@ class Request:
     priority: str | None = None
     window: Window = EVERY_DAY
     #: The values for which `options.without` stands. See `jobs/without.py`.
-    without: str | None = None
+    without: bytes | None = field(default=None, repr=False)
 
     def __post_init__(self) -> None:
         datasets.check_name("job", self.job_id)
@@ -58,9 +60,14 @@ class Request:
 
 def start(store: StoreClient, etcd: Etcd, request: Request) -> Job:
     """Returns the job to follow, which may be a replacement. If it has committed, its result can be read."""
+    with contextlib.closing(StoredList(store, etcd, request.without)) as listed:
+        return _start(store, etcd, request, listed)
+
+
+def _start(store: StoreClient, etcd: Etcd, request: Request, listed: StoredList) -> Job:
     deadline = None
     for tries in range(client.TRIES_MAX):
-        attempt = _Attempt(store, etcd, request, tries)
+        attempt = _Attempt(store, etcd, request, listed, tries)
         try:
             job = attempt.step()
         except Unknown as error:
@@ -79,7 +86,10 @@ def start(store: StoreClient, etcd: Etcd, request: Request) -> Job:
 class _Attempt:
     """One reading of a job and its replacement. A method that returns None asks for another."""
 
-    def __init__(self, store: StoreClient, etcd: Etcd, request: Request, tries: int) -> None:
+    def __init__(
+        self, store: StoreClient, etcd: Etcd, request: Request, listed: StoredList, tries: int
+    ) -> None:
+        self._list = listed
         self._store, self._etcd, self._request, self._tries = store, etcd, request, tries
         self._job, self._again, self._unchanged = replacement.read_both(etcd, request.job_id)
         self.has_written = False
@@ -93,7 +103,7 @@ class _Attempt:
             if job and (live := self._batches_wanted(job)) and not self._can_go_on(job, live):
                 successor = replace(job, options=asdict(request.options))
                 conditions, _ = client.pinning(self._etcd, successor, request.window, self._tries)
-                return self._give_up(job, conditions)
+                return self._give_up(job, [*conditions, *self._list.offer().conditions])
         except (NotFoundError, NotCommittedError, JobFailedError, DataLostError):
             # A commit or a deletion in between takes away the pin, the report or the files that were being read.
             if self._etcd.txn(self._unchanged).succeeded:
@@ -108,7 +118,7 @@ class _Attempt:
             same_batches=request.same_batches or request.afresh,
             priority=request.priority,
             window=request.window,
-            without=request.without,
+            without=self._list.offer,
         )
         # Another client may have taken the id since it was read, for other days.
         is_checked = submitted.days == request.window.days or (job and job.pinned == submitted.pinned)
@@ -233,18 +243,22 @@ class _Attempt:
             replaces=job.folder,
             is_afresh=not remakes_from,
             days=job.days if remakes_from else request.window.days,
-            without=request.without,
         )
         conditions, pin = client.pinning(self._etcd, again, remakes_from or request.window, self._tries)
+        listed = self._list.offer()
+        conditions += listed.conditions
         if self._again:
             return self._give_up(self._again, conditions)
-        return self._write([*client.queue_writes(self._etcd, again, after=None), *pin], conditions)
+        writes = client.queue_writes(self._etcd, replace(again, without=listed.place), after=None)
+        return self._write([*writes, *pin, *listed.writes], conditions)
 
     def _go_on_with(self, again: Job) -> Job | None:
         client.check_same(again, self._request.dataset, self._request.options)
         wanted = replace(again, priority=self._request.priority or again.priority)
         if not again.is_active:
-            return self._write(resumption.requeued(self._etcd, wanted)[1])
+            listed = self._list.offer()
+            _, writes = resumption.requeued(self._etcd, replace(wanted, without=listed.place))
+            return self._write([*writes, *listed.writes], listed.conditions)
         return again if wanted == again else self._write([wanted.put()])
 
     def _give_up(self, uncommitted: Job, conditions: Iterable[Clause] = ()) -> Job | None:

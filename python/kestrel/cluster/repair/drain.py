@@ -55,6 +55,7 @@ def drain(config: Config, etcd: Etcd, node: str, progress: Callable[[int], None]
         _check_not_undone(etcd, node, mark)
         opened, marks = etcd.txn(then=[_OPEN_FOLDERS, Get(keys.SUSPENDED, prefix=True)]).reads
         under_way &= {entry.key for entry in opened} - set(map(keys.writing, suspension.by_folder(marks)))
+        under_way -= {key for key in under_way if key.startswith(keys.writing(f"{keys.LIST}-"))}
         under_way -= {
             keys.WRITING + job.folder for job in jobs if notice.has_released(etcd, job, node, mark.created)
         }

@@ -103,8 +103,7 @@ def _notice_until(deadline: float) -> dict[str, float]:
 
 def running_jobs(etcd: Etcd) -> list[records.Job]:
     """The jobs that may have tasks and files on any node."""
-    jobs = map(records.Job.decode, etcd.list(records.JOBS, fast=True))
-    return [job for job in jobs if job.state == records.RUNNING]
+    return records.running(records.readable(etcd))
 
 
 def has_released(etcd: Etcd, job: records.Job, node: str, since: int) -> bool:
