@@ -2,9 +2,10 @@
 
 from kestrel.cluster.etcd import connect_to, corruption
 from kestrel.cluster.etcd.members import members
+from kestrel.cluster.restore import backup as backups
 from kestrel.cluster.restore.backup import backup
 
-from tests.cluster.etcd.test_etcd_members import kept_aside, voters
+from tests.cluster.etcd.test_etcd_members import crash, kept_aside, voters
 from tests.cluster.etcd.test_one_damaged_member import (
     damage_record,
     keep_damaged_members,
@@ -31,3 +32,18 @@ def test_a_members_sound_successor_does_not_vouch_for_its_snapshot(start_rig, tm
     backup(rig.config, tmp_path / "backup")
     saved = (tmp_path / "backup").read_bytes()
     assert b"as it was written" in saved and b"wrotten" not in saved
+
+
+def test_a_backup_turns_to_another_member_if_its_own_dies(start_rig, tmp_path, monkeypatch):
+    rig, etcdctl, asked = start_rig(3), backups.etcdctl, []
+    rig.etcd.put("note", "kept in the backup")
+
+    def once_the_first_is_dead(config, hosts, *arguments, **options):
+        if not asked:
+            crash(rig.cluster, *hosts)
+        asked.extend(hosts)
+        return etcdctl(config, hosts, *arguments, **options)
+
+    monkeypatch.setattr(backups, "etcdctl", once_the_first_is_dead)
+    backup(rig.config, tmp_path / "backup")
+    assert asked.count(asked[0]) == 1 and b"kept in the backup" in (tmp_path / "backup").read_bytes()

@@ -141,6 +141,7 @@ def test_a_member_moves_only_when_told_to_and_its_host_keeps_the_data(start_clus
     # To remove a healthy member now would end the quorum.
     assert cluster.kestrel("etcd", "replace", "host1", "host3", check=False).returncode == 7
     assert cluster.kestrel("etcd", "replace", "host0", "host1", check=False).returncode == 3
+    assert cluster.kestrel("etcd", "replace", "host3", "host0", check=False).returncode == 3  # Swapped.
     assert cluster.kestrel("etcd", "add", "host3", check=False).returncode == 3
     for _ in range(2):
         cluster.kestrel("etcd", "replace", "host0", "host3")

@@ -131,14 +131,16 @@ def replace(config: Config, old: str | None, new: str) -> None:
     etcd = connect(config)
     desired = etcd.get(DESIRED_MEMBERS)
     hosts = desired.value["hosts"]
-    voters = [host for host, member in members(config, etcd).items() if not member.is_learner]
+    current = members(config, etcd)
+    voters = [host for host, member in current.items() if not member.is_learner]
     # If a move was cut short, the seat is noted as that of a host which never took it.
     last_old, last_new = desired.value.get("move", (None, None))
     seat = last_new if old and old == last_old and last_new not in (*voters, new) else old
     staying = [host for host in hosts if host not in (seat, new)]
     if config.host(new) not in config.control_hosts or (new in hosts and seat in hosts):
         raise InputError(f"{new} must be one of the first five hosts, and none of {', '.join(hosts)}")
-    if len(staying) >= VOTERS or (seat and config.host(seat).name not in hosts and new not in hosts):
+    is_repeat = (old, new) == (last_old, last_new) or (old in current and new in hosts)
+    if len(staying) >= VOTERS or (seat and config.host(seat).name not in hosts and not is_repeat):
         raise InputError(f"etcd's members are {', '.join(hosts)}: name one of them to be replaced")
     if old and not staying:
         raise InputError(

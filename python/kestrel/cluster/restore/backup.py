@@ -7,6 +7,7 @@ from __future__ import annotations
 
 import contextlib
 import logging
+import subprocess
 import tempfile
 import time
 from collections.abc import Sequence
@@ -56,6 +57,8 @@ log = logging.getLogger(__name__)
 
 #: Of a transaction's 128.
 _READS_AT_ONCE = 100
+#: How long each try at a snapshot may take. etcdctl itself would wait for a dead member for ever.
+_SNAPSHOT_SECONDS = (15, 60, 900)
 _NO_FOUNDER = "start two control hosts that are not drained, with empty disks if need be, and restore on one"
 _INTERRUPTED = (
     "the catalog was restored from a backup made while it ran; see `kestrel orphans`, or run it again"
@@ -95,7 +98,15 @@ def _save(config: Config, host: str, voters: list[str], draft: Path) -> None:
     member = connect_to(config, [host], 0)
     member.ballot = Ballot({})  # Every read must be answered by the member that answered the first.
     _read_every_record(member)
-    done = etcdctl(config, [host], ["snapshot", "save", str(draft)], capture_output=True, text=True)
+    command = ["snapshot", "save", str(draft)]
+    for seconds in _SNAPSHOT_SECONDS:
+        try:
+            done = etcdctl(config, [host], command, capture_output=True, text=True, timeout=seconds)
+            break
+        except subprocess.TimeoutExpired:
+            member.txn()  # Only a member that still answers gets longer.
+    else:
+        raise UnavailableError(f"the member on {host} sent no snapshot in {seconds} s")
     if done.returncode:
         raise UnavailableError(done.stderr.strip().rpartition("\n")[2])
     _read_every_record(member)
