@@ -71,6 +71,7 @@ class Client:
         max_rejects: int = REJECTS_DEFAULT,
         by_position: bool = False,
         model: str | None = None,
+        with_equal_rows: bool = False,
     ) -> Batch | None:
         """Adds points, given as to `kestrel.knn`, and returns once all their copies are stored.
 
@@ -79,6 +80,7 @@ class Client:
         All batches of a dataset have one `metric`, which its jobs use, and one kind of id, and `keep` the same columns.
         `model` names the encoder of the vectors. Once a batch of a dataset has one, every later batch must name the same.
         `by_position` confirms that the dataset's batches without names have this one's features, in its order.
+        `with_equal_rows` confirms that rows with the vectors of a batch that release 0.4 stored without ids are other points.
 
         With `reject_to`, up to `max_rejects` bad rows of files with ids or keys are listed in that file and left out, with a warning.
         Files that hold no rows add no batch: this then warns, and returns None, or raises `ConflictError` if `batch` exists.
@@ -88,7 +90,9 @@ class Client:
 
         def store(source: Source, stamp: str = "") -> ingest.Acknowledgement:
             given = {"feed_stamp": stamp, "by_position": by_position, "first_id": first_id, "model": model}
-            return ingest.ingest(self._config, self._etcd, dataset, source, batch, **given)
+            return ingest.ingest(
+                self._config, self._etcd, dataset, source, batch, with_equal_rows=with_equal_rows, **given
+            )
 
         def add(given, keep, stamp: str) -> ingest.Acknowledgement:
             with feed.opened(given, keep) as source:

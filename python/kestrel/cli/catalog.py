@@ -70,6 +70,11 @@ def register(commands) -> None:
         help="adopt a batch although it shares vectors with another, and one of them has no ids",
     )
     parser.add_argument(
+        "--by-position",
+        action="store_true",
+        help="confirm that a batch without names has the dataset's features, in the same order",
+    )
+    parser.add_argument(
         "--last-copy", action="store_true", help="discard it even though there is no other copy"
     )
     parser.add_argument("--json", action="store_true")
@@ -233,14 +238,17 @@ def _orphans(arguments: argparse.Namespace) -> None:
         raise InputError(f"name the folders to {action}, or pass --all")
     if arguments.as_dropped and not names:
         raise InputError("name the batches to adopt as dropped")
+    if action == "adopt":
+        choices = orphans.Choices(
+            bool(names), arguments.as_dropped, arguments.with_equal_rows, arguments.by_position
+        )
+        _adopt(config, etcd, names, choices)
+        return
     chosen = [orphans.describe(etcd, name) for name in names or orphans.folders(etcd)]
     if action == "list":
         _list(chosen, arguments.json)
-    elif action == "discard":
-        _discard(config, etcd, chosen, arguments.last_copy)
     else:
-        choices = {name: getattr(arguments, name) for name in ("as_dropped", "with_equal_rows")}
-        _adopt(config, etcd, chosen, is_named=bool(names), **choices)
+        _discard(config, etcd, chosen, arguments.last_copy)
 
 
 def _write_off(config, etcd, hosts: list[str]) -> None:
@@ -271,24 +279,33 @@ def _discard(config, etcd, chosen: list, even_last: bool) -> None:
         print(f"Discarded {orphan.folder}, {f'the last copy of {loss}' if loss else 'a second copy'}.")
 
 
-def _adopt(config, etcd, chosen: list, *, is_named: bool, **choices: bool) -> None:
+def _adopt(config, etcd, names: list[str], choices) -> None:
     """One that cannot be adopted holds up only those that would take its place in the order."""
-    from kestrel.cluster.restore import adoption_order, orphans
+    from kestrel.cluster.catalog import keys
+    from kestrel.cluster.restore import adoption_order, completeness, orphans
 
-    failures, missed, by_folder = [], set(), {orphan.folder: orphan for orphan in chosen}
-    steps = list(adoption_order.as_named(etcd, list(by_folder))) if is_named else adoption_order.steps(etcd)
-    for folder, doubt, ahead_of, after in steps:
+    for name in (name for name in names if not etcd.get(keys.manifest(name))):
+        orphans.describe(etcd, name)  # A mistyped name adopts nothing.
+    failures, missed = [], set()
+    steps = list(adoption_order.as_named(etcd, names)) if names else adoption_order.steps(etcd)
+    for folder, doubt, ahead_of, after, has_label in steps:
+        if not has_label:
+            print(
+                f"Left {folder}: it has no label. Save its rows with `kestrel orphans copy`, or discard it."
+            )
+            continue
         if doubt:
             print(f"Left {folder}: {doubt}. Name it to adopt it, or discard it with --last-copy.")
             continue
         try:
             for earlier in missed.intersection(after):
                 raise ConflictError(f"{folder} was named after {earlier}, and waits for it")
-            orphan = by_folder.get(folder) or orphans.describe(etcd, folder)
-            print(orphans.adopt(config, etcd, orphan, is_named=is_named, ahead_of=ahead_of, **choices))
+            print(orphans.adopt(config, etcd, folder, choices._replace(ahead_of=ahead_of)))
         except KestrelError as error:
             failures.append(error)
             missed.add(folder)
+    for folder, question in () if names else completeness.revived(etcd):
+        print(f"Left {folder}: {question}.")
     if failures:
         raise type(failures[0])("; ".join(map(str, failures)))
 

@@ -45,6 +45,11 @@ def register(commands) -> None:
         help="confirm that the dataset's batches without names have these features, in this order",
     )
     add(
+        "--with-equal-rows",
+        action="store_true",
+        help="confirm that rows with the vectors of a stored batch without ids are other points",
+    )
+    add(
         "--model",
         metavar="NAME",
         help="the encoder of the vectors; a dataset has one, and refuses a batch of another",
@@ -123,6 +128,7 @@ def _ingest(arguments) -> None:
                     arguments.by_position,
                     arguments.first_id,
                     arguments.model,
+                    arguments.with_equal_rows,
                 )
             finally:
                 _status("")

@@ -52,6 +52,22 @@ def test_of_two_slices_whose_types_no_one_type_holds_the_later_is_refused(rig, t
     assert finish() == InputError.exit_code
 
 
+def test_a_slow_ingest_without_a_model_does_not_join_a_dataset_that_has_gained_one(rig):
+    finish = held_ingest(rig, "ingest.before_record", "gained", rig.parquet(10))
+    rig.client.ingest("gained", rig.points(10, 10), model="v2")
+    assert finish() == InputError.exit_code
+
+
+@pytest.mark.parametrize("flags", [[], ["--if-changed"]], ids=str)
+def test_a_repeated_ingest_may_be_the_first_to_name_the_model(rig, flags):
+    dataset = f"named-late-{len(flags)}"
+    rig.kestrel(*(command := ("ingest", dataset, rig.parquet(10), "--batch=a", *flags)))
+    rig.kestrel(*command, "--model=v1")
+    assert [batch.model for batch in rig.client.batches(dataset)] == ["v1"]
+    with pytest.raises(InputError, match="has the model v1"):
+        rig.client.ingest(dataset, rig.points(10, 10), model="v2")
+
+
 def test_a_slice_with_keys_does_not_try_again_because_another_has_landed(rig, monkeypatch):
     def keyed(first_id: int) -> pa.Table:
         return rig.points(10, first_id).set_column(0, "id", [[f"t{first_id + row}" for row in range(10)]])

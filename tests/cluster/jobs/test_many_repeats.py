@@ -13,6 +13,8 @@ from kestrel.cluster.catalog import catalog
 from kestrel.cluster.jobs.repeats import Repeats
 from kestrel.cluster.storage.left_out import LISTED_MAX
 
+from tests.cluster.catalog.stored import earlier
+
 NAMES = {
     "ids": lambda numbers: pa.array(numbers - 100),
     "keys": lambda numbers: pa.array([f"t{number}" for number in numbers]),
@@ -106,16 +108,20 @@ def test_nor_are_those_of_matrices_that_an_earlier_release_numbered(rig):
     def run(dataset: str, second: np.ndarray, first_id: int = 0) -> int:
         rig.client.ingest(dataset, vectors[:100])
         rig.client.ingest(dataset, second, ids=np.arange(first_id, first_id + len(second), dtype=np.uint64))
-        for record in rig.etcd.list(f"batches/{dataset}/"):
-            newer = ("ordinal", "first_id", "has_default_ids")
-            rig.etcd.put(record.key, {name: each for name, each in record.value.items() if name not in newer})
+        for batch in rig.client.batches(dataset):
+            earlier.rewrite(rig, dataset, batch.name, "0.3")
         return len(rig.client.run(dataset, dataset, on_repeat="first"))
 
     vectors = np.random.default_rng(0).standard_normal((250, 4), np.float32)
-    with pytest.raises(errors.JobFailedError, match="only the numbers of its rows"):
-        run("early-other", vectors[100:])
-    assert run("early-corrected", vectors[[200, *range(1, 150)]]) == 150
-    assert run("early-own-ids", vectors[100:], first_id=50) == 200
+    unproved = {
+        "other": [vectors[100:]],
+        "corrected": [vectors[[200, *range(1, 150)]]],
+        "range": [vectors[100:], 50],
+    }
+    for name, second in unproved.items():
+        with pytest.raises(errors.JobFailedError, match="only the numbers of its rows"):
+            run(f"early-{name}", *second)
+    assert run("early-repeated", vectors[50:200], first_id=50) == 200
 
 
 @pytest.mark.parametrize("kind", NAMES)

@@ -299,7 +299,7 @@ def test_files_are_not_taken_for_gone_while_a_node_is_down(story):
         rig.config, nodes={name: node for name, node in rig.config.nodes.items() if name != "node5"}
     )
     with pytest.raises(UnavailableError, match="node5"):
-        orphans.adopt(older, rig.etcd, orphans.describe(rig.etcd, story.folders["away new"]))
+        orphans.adopt(older, rig.etcd, story.folders["away new"], orphans.Choices())
     assert "node5" in reply.stderr and story.live("away") == {"b": story.folders["away old"]}
     rig.cluster.up()
     rig.until(lambda: not story.orphans("adopt", "away new", check=False).returncode)

@@ -1,5 +1,7 @@
 """On a cluster every row has a declared identity: an id, a key, or a number from a first id."""
 
+import itertools
+
 import kestrel
 import numpy as np
 import pandas as pd
@@ -8,8 +10,9 @@ import pyarrow.parquet as pq
 import pytest
 from kestrel import cli
 from kestrel.errors import ConflictError, InputError, JobFailedError
+from kestrel.io import kept_files
 
-from tests.cluster.catalog.stored import without_ids
+from tests.cluster.catalog.stored import earlier, without_ids
 
 VECTORS = np.random.default_rng(0).standard_normal((300, 4), np.float32)
 
@@ -76,19 +79,67 @@ def test_a_first_id_that_cannot_number_the_rows_is_refused(rig, points, first_id
         rig.client.ingest("unfit", points, first_id=first_id)
 
 
-def test_a_corrected_feed_repeats_its_ids_and_so_counts_once_or_fails_the_job(rig):
+def test_a_corrected_feed_counts_once_only_under_ids_of_its_own(rig):
     def ingest(vectors: np.ndarray, first_id: int) -> None:
-        rows = table(vectors).append_column("row", [first_id + np.arange(len(vectors))])
-        rig.client.ingest("corrected", rows, first_id=first_id, keep="row")
+        ids = first_id + np.arange(len(vectors), dtype=np.uint64)
+        rows = table(vectors).append_column("row", [ids])
+        rig.client.ingest("corrected", rows, ids=ids, keep="row")
+        rig.client.ingest(
+            "renumbered", rows, first_id=first_id, keep="row", batch=str(first_id + len(vectors))
+        )
 
-    corrected = VECTORS[:200].copy()
+    corrected = VECTORS[:201].copy()
     corrected[100] += 1
     ingest(VECTORS[:200], 0), ingest(corrected, 0), ingest(VECTORS[150:], 150)
     with pytest.raises(JobFailedError, match="--on-repeat first"):
         rig.client.run("corrected", "failed", 3)
-    result = rig.client.run("corrected", "first", 3, on_repeat="first")
-    assert result.report["digest"] == kestrel.knn(VECTORS, 3).report["digest"]
-    assert result.to_arrow()["row"].to_pylist() == result.to_arrow()["id"].to_pylist()
+    with pytest.raises(JobFailedError, match="batch 201 .* its 100 is another point"):
+        rig.client.run("renumbered", "refused", 3, on_repeat="first")
+    rig.client.drop("renumbered", "201")
+    for name in ("corrected", "renumbered"):
+        result = rig.client.run(name, name, 3, on_repeat="first")
+        assert result.report["digest"] == kestrel.knn(VECTORS, 3).report["digest"]
+        assert result.to_arrow()["row"].to_pylist() == result.to_arrow()["id"].to_pylist()
+
+
+def test_rows_with_ids_are_not_lost_to_the_numbers_of_an_older_batch(rig):
+    rig.client.ingest("history", table(VECTORS[:200]), first_id=0, batch="old")
+    rig.client.ingest("history", VECTORS[200:], ids=np.arange(199, 299), batch="new")
+    with pytest.raises(
+        JobFailedError, match="batch old .* its 199 is another point than that id in batch new"
+    ):
+        rig.client.run("history", "history", 3, on_repeat="first")
+
+
+def keyed(rows: range) -> pa.Table:
+    return table(VECTORS[rows]).append_column("id", [[f"t{row}" for row in rows]])
+
+
+def test_a_first_id_is_refused_beside_a_key(rig, tmp_path):
+    pq.write_table(keyed(range(100)), path := tmp_path / "a.parquet")
+    for points, first_id in itertools.product((path, keyed(range(100))), (0, 1)):
+        with pytest.raises(InputError, match="these have a key"):
+            rig.client.ingest("both", points, first_id=first_id)
+
+
+def test_stored_batches_that_have_both_do_not_share_an_id_in_any_job(rig, tmp_path, monkeypatch):
+    def ingest() -> None:
+        for name, rows in {"a": range(100), "b": range(100, 200)}.items():
+            rig.client.ingest("numbered-keys", keyed(rows), batch=name)
+
+    with monkeypatch.context() as patch:  # As release 0.5 stored them with `--first-id 1`.
+        patch.setattr(kept_files, "first_row_number", lambda _: 1)
+        ingest()
+    for name in "ab":
+        earlier.rewrite(rig, "numbered-keys", name, "0.5")
+    ingest()
+    for job, options in enumerate(
+        [{"queries_batch": "b"}, {"without": {"key": ["t0"]}}, {"on_repeat": "first"}]
+    ):
+        with pytest.raises(
+            JobFailedError, match="batch b has an id that an older batch has under another key"
+        ):
+            rig.client.run("numbered-keys", f"numbered-keys-{job}", 3, **options)
 
 
 @pytest.mark.parametrize("first_ids", [(0, 0), (5000, 5000), (0, 99)], ids=str)
@@ -120,3 +171,15 @@ def test_a_stored_batch_without_ids_is_not_added_again_with_any(rig):
                 rig.client.ingest("stored", again, keep="card", **options)
     rig.client.ingest("stored", rows.set_column(0, "vector", [list(-VECTORS)]), keep="card", first_id=0)
     assert len(rig.client.run("stored", "stored", 3)) == 600
+
+
+def test_nor_is_a_part_of_it_unless_the_sender_says_that_those_are_other_points(rig, tmp_path):
+    bot = np.ones((5, 4), np.float32)
+    without_ids.ingest_table(rig, "part", table(np.r_[VECTORS[:200], bot]), batch="old")
+    with pytest.raises(ConflictError, match="1 of these vectors .* `kestrel drop part old`"):
+        rig.client.ingest("part", VECTORS[199:], ids=np.arange(101))
+    rig.client.ingest("part", np.r_[VECTORS[200:], bot[:1]], ids=np.arange(101))
+    command = "ingest", "part", written(VECTORS[:199], tmp_path / "a.npy"), "--first-id=1000"
+    assert "199 of these vectors" in rig.kestrel(*command, check=False).stderr
+    rig.kestrel(*command, "--with-equal-rows")
+    assert "already has" in rig.kestrel(*command).stdout

@@ -13,13 +13,13 @@ See journal/designs/one-admission.md.
 """
 
 from collections.abc import Callable, Iterator, Mapping, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from typing import NamedTuple
 
 from kestrel.cluster.catalog import catalog, generations, keys, summary
 from kestrel.cluster.catalog.manifest import Batch, Manifest, sign_conflict
 from kestrel.cluster.catalog.summary import Shape
-from kestrel.cluster.etcd import Absent, Clause, Created, Etcd, Get, Outcome, Put, Unchanged
+from kestrel.cluster.etcd import Absent, Clause, Created, Etcd, Get, Modified, Outcome, Put, Unchanged
 from kestrel.core.result_format import ENGINE_ID_TYPE
 from kestrel.errors import ConflictError, InputError, KestrelError
 from kestrel.io.columns import line_up
@@ -39,10 +39,8 @@ class Candidate(NamedTuple):
     batch: Batch
     #: Whether the user chose its name. If not, a batch of any name may stand for it.
     is_named: bool = True
-    #: The user's word that batches without names have their features in this one's order.
-    by_position: bool = False
-    #: False for an orphan of a release that let a dataset mix its kinds of id.
-    checks_ids: bool = True
+    #: An orphan may be older than the dataset's model and names, or of a release that let it mix its kinds of id.
+    is_orphan: bool = False
     has_rows_of: HasRowsOf = lambda _: False
     #: Says whether these types can hold the kept times of a live batch, or of this one.
     times_fit: Callable[[Batch, Mapping[str, str]], bool] = lambda *_: True
@@ -162,9 +160,11 @@ def objections(
         repeat = ConflictError(f"these very points are already batch {other.name} of dataset {dataset}")
         yield other, repeat if candidate.is_named else None
     yield from renumbered
-    if candidate.checks_ids:
-        yield from _other_ids(dataset, live, batch)
-    yield from unconfirmed_order(dataset, live, candidate)
+    if not (candidate.is_orphan and batch.is_of_earlier_release):
+        yield from other_ids(dataset, live, batch)
+    if not candidate.is_orphan:
+        yield from unnamed_model(dataset, live, batch)
+        yield from unconfirmed_order(dataset, live, batch)
     yield from _far_times(dataset, live, candidate)
 
 
@@ -178,18 +178,44 @@ def misfits(dataset: str, live: Sequence[Batch], batch: Batch) -> Iterator[tuple
             yield other, error
 
 
-def require_model(dataset: str, known: Sequence[Batch], model: str | None) -> None:
-    """A new batch must name the dataset's model. One from before it had any may still be adopted."""
+def check_model(model: str | None) -> None:
+    """Raises `InputError` unless it can name a model."""
     if model is not None and not (
         isinstance(model, str) and 0 < len(model.strip()) == len(model) <= 250 and model.isprintable()
     ):
         raise InputError(
             f"{model!r} cannot name a model; use up to 250 printable characters, with no space at either end"
         )
-    if not model and (named := max((batch.model for batch in known), default="")):
-        raise InputError(
-            f"dataset {dataset} has the model {named}; if that made these vectors, say so with --model"
-        )
+
+
+def unnamed_model(dataset: str, live: Sequence[Batch], batch: Batch) -> Iterator[tuple[Batch, InputError]]:
+    """A new batch must name the dataset's model."""
+    for other in (other for other in live if other.model and not batch.model):
+        found = f"dataset {dataset} has the model {other.model}"
+        yield other, InputError(f"{found}; if that made these vectors, say so with --model")
+
+
+def name_model(etcd: Etcd, dataset: str, batch: Batch, model: str) -> Batch:
+    """Gives a live batch the model, if its dataset has none yet. Raises `InputError` if that has another."""
+    check_model(model)
+    while True:
+        known, outcome = summary.read(etcd, dataset, [Get(keys.batch(dataset, batch.name))])
+        record, found = outcome.reads
+        if not found or (stored := Batch.decode(found[0].value)).folder != batch.folder:
+            return batch  # It has just been dropped.
+        named = replace(stored, model=model)
+        for _, error in misfits(
+            dataset, [each for each in known.samples if each.model not in ("", model)], named
+        ):
+            raise error
+        if any(each.model for each in known.samples):
+            return stored
+        # Writing the dataset's record ends every vacancy, and outdates the summary.
+        writes = [Put(found[0].key, named.encode()), Put(record[0].key, record[0].value)]
+        if etcd.txn(
+            [Modified(each.key, each.modified) for each in (*record, *found)], writes, idempotent=True
+        ).succeeded:
+            return named
 
 
 def _misfit(dataset: str, known: Batch, batch: Batch) -> InputError | None:
@@ -271,7 +297,7 @@ def _renumbered(
             yield other, ConflictError(f"{found}; to number them anew, drop it first")
 
 
-def _other_ids(dataset: str, live: Sequence[Batch], batch: Batch) -> Iterator[tuple[Batch, InputError]]:
+def other_ids(dataset: str, live: Sequence[Batch], batch: Batch) -> Iterator[tuple[Batch, InputError]]:
     """Nothing can show that a row with one kind of id repeats a row with another.
 
     Where an earlier release has let a dataset mix them, it goes on taking each kind that it has. Batches that such a
@@ -289,10 +315,10 @@ def _other_ids(dataset: str, live: Sequence[Batch], batch: Batch) -> Iterator[tu
 
 
 def unconfirmed_order(
-    dataset: str, live: Sequence[Batch], candidate: Candidate
+    dataset: str, live: Sequence[Batch], batch: Batch
 ) -> Iterator[tuple[Batch, InputError]]:
     """Objects to the first features with names, since nothing shows which coordinate of earlier batches each is."""
-    if candidate.batch.features and not candidate.by_position and not features_of(live):
+    if batch.features and not batch.is_by_position and not features_of(live):
         error = InputError(
             f"the batches of dataset {dataset} have no names for their features; list this batch's in their order "
             "with --vector-column, and confirm that with --by-position (`by_position=True` in Python)"

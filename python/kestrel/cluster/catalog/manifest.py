@@ -119,8 +119,10 @@ class Batch(_Record):
     ordinal: tuple[int, ...] = ()
     #: The id of its first row, if its rows are numbered from there. Earlier releases did not record it.
     first_id: int | None = None
-    #: True if it is known to be a matrix that was given no ids, so that it has 0, 1, 2 and so on.
-    has_default_ids: bool = False
+    #: Whether its ids may be only the numbers of its rows, from a start that another batch can have too.
+    has_row_numbers: bool = False
+    #: Whether its sender confirmed that the dataset's batches without names have its `features`, in this order.
+    is_by_position: bool = False
     #: The encoder that made its vectors, as the user named it. Empty if none was named.
     model: str = ""
 
@@ -148,6 +150,8 @@ class Batch(_Record):
     @classmethod
     def decode(cls, value: dict) -> Self:
         """Reads what `encode` wrote."""
+        if "has_row_numbers" not in value:
+            value = value | {"has_row_numbers": _may_have_row_numbers(value)}
         batch = super().decode(value)
         id_type, suffix, _ = batch.id_type.partition(_NEGATIVE_SUFFIX)
         return replace(batch, id_type=id_type, has_negative_ids=True) if suffix else batch
@@ -161,6 +165,18 @@ class Batch(_Record):
         known, unknown = schema.split(cls, _checked(value))
         lacks_a_default = not known.keys() >= {"id_type", "kept_order", "metric"}
         return schema.lacks_a_field(cls, known) or (bool(unknown) and lacks_a_default)
+
+
+def _may_have_row_numbers(record: dict) -> bool:
+    """Of a batch of release 0.5 or earlier. Numbers are uint64, so such ids count as numbers unless the record disproves it."""
+    if record.get("has_default_ids") or record.get("first_id") is not None:
+        return True
+    if record.get("id_type", ENGINE_ID_TYPE) != ENGINE_ID_TYPE:
+        return False
+    if "has_own_ids" in record:  # 0.4 also said so of a matrix file with a first id, which keeps no columns.
+        return not (record["has_own_ids"] and record.get("kept"))
+    # Before 0.4 there was no ordinal. 0.5 recorded every first id but one beside a key.
+    return len(record.get("ordinal", ())) != 2 or bool(record.get("key"))
 
 
 @dataclass(frozen=True)

@@ -17,6 +17,7 @@ from kestrel.cluster.storage.left_out import Omission
 from kestrel.cluster.storage.scans import NUMBERS_MAX
 from kestrel.core.parallel import in_parallel
 from kestrel.core.text import texts
+from kestrel.errors import JobFailedError
 from kestrel.io import keys
 from kestrel.results.first_rows import FirstRows, numbers_of
 from kestrel.results.id_set import IdSet
@@ -45,9 +46,9 @@ class Repeats:
         keyed = list(filter(self.reader.is_keyed, with_common_key(snapshot.batches)))
         names = {batch.name for batch in keyed}
         plain = [batch for batch in snapshot.batches if batch.key == "" or batch.name not in names]
-        self._search(plain, in_shards=True)
+        self._shards_with_repeats = self._search(plain, in_shards=True)
         self._search(keyed, in_shards=False)
-        self._plain = plain
+        self._batches, self._has_numbered_keys = snapshot.batches, any(each.has_row_numbers for each in keyed)
 
     def listed(self) -> str:
         """What follows an error that names one of them."""
@@ -56,10 +57,20 @@ class Repeats:
 
     def check_row_numbers(self) -> None:
         """Raises `JobFailedError` if some are other points, which have only the number of their row in common."""
-        if self.omissions:
-            refuse_distinct_points(self.reader, self._plain, self.mask)
+        refuse_distinct_points(self.reader, self._shards_with_repeats, self.mask)
+        if self._has_numbered_keys:  # Earlier releases took a first id beside a key.
+            before = {name: dict(files) for name, files in self.omissions.items()}
+            self._search(self._batches, in_shards=True)
+            for name in (name for name, files in self.omissions.items() if files != before.get(name)):
+                raise JobFailedError(
+                    f"batch {name} has an id that an older batch has under another key: "
+                    f"`kestrel drop {self.reader.dataset} {name}`, ingest it again without --first-id, "
+                    "and run under a new job id"
+                )
 
-    def _search(self, batches: Sequence[Batch], *, in_shards: bool) -> None:
+    def _search(self, batches: Sequence[Batch], *, in_shards: bool) -> list[Place]:
+        """Marks the repeats. Returns the files in which the stores found one, or the row that it repeats."""
+
         def search_here(scratch: Path) -> None:
             columns = in_parallel(self._names, places, _FILES_AT_ONCE)
             numbers = (numbers_of(names.drop_null()) for names in columns)
@@ -70,24 +81,31 @@ class Repeats:
 
         # `ingest` has looked within each batch.
         if len(batches) < 2:
-            return
+            return []
         places, column = self.reader.places(batches, in_shards=in_shards)
+        names: set[tuple[str, str]] = set()
         if column is None:
             self.reader.with_scratch(search_here)
         else:
-            self._search_share(places, column, 0, 1)
+            names.update(
+                (batch.name, file.name) for batch, _, file in self._search_share(places, column, 0, 1)
+            )
         affected = [batch for batch in batches if batch.name in self.omissions]
         list(in_parallel(partial(self._carry_over, from_shards=in_shards), affected, _FILES_AT_ONCE))
+        return [place for place in places if (place[0].name, place[2].name) in names]
 
-    def _search_share(self, places: list[Place], column: object, share: int, shares: int) -> None:
-        """Marks the repeats among one share of all numbers. It cuts the share up if it has too many for one pass."""
+    def _search_share(self, places: list[Place], column: object, share: int, shares: int) -> Iterator[Place]:
+        """Marks the repeats among one share of all numbers, and yields their files. It cuts up a share with too many."""
         shared = self.reader.shared(places, column, self._suspects_max, (share, shares))
         if (parts := shared.parts_needed) > 1:
             del shared
             for part in range(parts):
-                self._search_share(places, column, share * parts + part, shares * parts)
+                yield from self._search_share(places, column, share * parts + part, shares * parts)
         elif len(shared.numbers):
-            self._mark(self._holding(places, column, shared.numbers, shared.counts), shared.numbers)
+            self._mark(
+                holding := self._holding(places, column, shared.numbers, shared.counts), shared.numbers
+            )
+            yield from holding
 
     def _holding(
         self, places: list[Place], column: object, numbers: np.ndarray, unfound: np.ndarray

@@ -24,6 +24,7 @@ class Step(NamedTuple):
     ahead_of: tuple[int, ...] = ()
     #: The orphans that it would overtake if they could not be adopted.
     after: Sequence[str] = ()
+    has_label: bool = True
 
 
 def as_named(etcd: Etcd, folders: Sequence[str]) -> Iterator[Step]:
@@ -44,7 +45,7 @@ def as_named(etcd: Etcd, folders: Sequence[str]) -> Iterator[Step]:
 
 
 def steps(etcd: Etcd) -> list[Step]:
-    """Every orphan that has a label. Batches come before the jobs that read them."""
+    """Every orphan. Batches come before the jobs that read them."""
     gets = [Get(keys.ORPHANS, True), Get(keys.LABELS, True, keys_only=True), Get(keys.REMOVED, True)]
     shares, labelled, notes, unheard_nodes = catalog.read(etcd, [*gets, Get(keys.UNHEARD, True)]).reads
     sealed, removed = orphans.once_sealed(shares), {note.key.removeprefix(keys.REMOVED) for note in notes}
@@ -56,7 +57,14 @@ def steps(etcd: Etcd) -> list[Step]:
             labels[batch_in(label.value)[0]].append(label.value)
     unheard = catalog.unheard_hosts(unheard_nodes)
     batches = (_of_dataset(etcd, dataset, labels[dataset], sealed, removed, unheard) for dataset in labels)
-    return [*(step for each in batches for step in each), *_of_results(jobs, sealed, removed)]
+    nameless = {share.key.split("/")[1] for share in shares} - {
+        e.key.removeprefix(keys.LABELS) for e in labelled
+    }
+    return [
+        *(step for each in batches for step in each),
+        *_of_results(jobs, sealed, removed),
+        *(Step(folder, has_label=False) for folder in sorted(nameless)),
+    ]
 
 
 def _of_dataset(
@@ -72,7 +80,7 @@ def _of_dataset(
     @cache
     def would_join(folder: str) -> bool:
         label = by_folder[folder]
-        return not (orphans.was_dropped(etcd, folder, label) or orphans.is_second_copy(etcd, label))
+        return not (orphans.was_dropped(etcd, folder, label) or orphans.twin_of(etcd, label))
 
     def doubt_about(batch: Batch) -> str | None:
         if unheard and not batch.ordinal:
@@ -104,12 +112,13 @@ def _of_dataset(
 
     batches, places = [batch_in(label)[1] for label in labels], Places(etcd, dataset)
     by_folder = {batch.folder: label for batch, label in zip(batches, labels, strict=True)}
+    adopted = {batch.folder for batch in places.live}  # By another command, since the labels were read.
     wanted = sealed - removed
     batches.sort(
         key=lambda batch: (batch.folder not in wanted, not batch.ordinal, [-n for n in batch.ordinal])
     )
     for batch in batches:
-        doubt = doubt_about(batch)
+        doubt = None if batch.folder in adopted else doubt_about(batch)
         yield Step(batch.folder, doubt if doubt and would_join(batch.folder) else None)
 
 

@@ -4,11 +4,14 @@ A restored catalog lacks what was acknowledged or committed since its backup, un
 orphans. A job that ran before then could leave out a batch, or give an id other rows than it had.
 """
 
-from kestrel.cluster.catalog import catalog, keys
+from collections.abc import Iterator
+
+from kestrel.cluster.catalog import catalog, datasets, keys
 from kestrel.cluster.context import Context
 from kestrel.cluster.errors import Inconsistent
 from kestrel.cluster.etcd import Etcd, Get
 from kestrel.cluster.restore import orphans, twins, witness
+from kestrel.cluster.restore.labels import batch_in
 from kestrel.errors import ConflictError, UnavailableError
 
 
@@ -54,23 +57,43 @@ def check_job_id(etcd: Etcd, job: str) -> None:
 
 
 def check_dataset(etcd: Etcd, dataset: str) -> None:
-    """Raises if the dataset has an orphan that may have been acknowledged. Call `check_job_id` first."""
+    """Raises if the dataset has an orphan that may have been acknowledged, or a `revived` batch. Call `check_job_id` first."""
     start = catalog.batch_purpose(dataset) + "-"
     labels, shares = catalog.read(etcd, [Get(keys.label(start), True), Get(keys.ORPHANS + start, True)]).reads
     labelled = {label.key.removeprefix(keys.LABELS): label.value for label in labels}
-    left_out = [
-        folder
-        for folder in sorted(labelled.keys() | orphans.once_sealed(shares))
-        if catalog.dataset_of(folder) == dataset
-        and not (folder in labelled and orphans.is_second_copy(etcd, labelled[folder]))
-        and not twins.was_dropped(etcd, dataset, folder)
-    ]
+
+    def is_left_out(folder: str) -> bool:
+        if folder in labelled and (twin := orphans.twin_of(etcd, labelled[folder])):
+            return twins.has_lost_its_place(etcd, *batch_in(labelled[folder]), twin)
+        return not twins.was_dropped(etcd, dataset, folder)
+
+    found = sorted(labelled.keys() | orphans.once_sealed(shares))
+    left_out = [folder for folder in found if catalog.dataset_of(folder) == dataset and is_left_out(folder)]
     if left_out:
         confirm_orphan(etcd, left_out[0])
         raise ConflictError(
             f"a job would leave out the orphans of dataset {dataset} ({_few(left_out)}): "
             "`kestrel orphans adopt --all`"
         )
+    for _, question in revived(etcd, dataset):
+        raise ConflictError(question)
+
+
+def revived(etcd: Etcd, dataset: str | None = None) -> Iterator[tuple[str, str]]:
+    """The folder of each live batch whose drop a restore has undone, and what the operator must decide."""
+    notes = etcd.list(keys.removed(catalog.batch_purpose(dataset or "")))
+    folders = {note.key.removeprefix(keys.REMOVED) for note in notes}
+    for name in sorted(
+        {name for name in map(catalog.dataset_of, folders) if name and dataset in (None, name)}
+    ):
+        for batch in (batch for batch in datasets.batches_so_far(etcd, name) if batch.folder in folders):
+            yield (
+                batch.folder,
+                (
+                    f"batch {batch.name} of dataset {name} was dropped, and a restore has brought it back: "
+                    f"`kestrel drop {name} {batch.name}` once more, or keep it with `kestrel orphans adopt {batch.folder}`"
+                ),
+            )
 
 
 def check_pin(etcd: Etcd, dataset: str, job: str, pinned: int) -> None:

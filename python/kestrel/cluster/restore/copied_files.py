@@ -31,7 +31,7 @@ def as_ingested(folder: Path, batch: Batch) -> None:
     for path in sorted(set(folder.glob("*.parquet")) - set(kept_files)):
         rows = pq.ParquetFile(path).read().sort_by("id")
         if is_numbered is None:
-            is_numbered = rows["id"][0].as_py() == first_row_number(batch.digest)
+            is_numbered = bool(batch.key) or rows["id"][0].as_py() == first_row_number(batch.digest)
         if kept_files:
             kept = pa.concat_tables(_next_rows(pieces, waiting, len(rows))).sort_by("id")
             assert kept["id"].equals(rows["id"]), f"the kept columns of {batch.folder} are in another order"
@@ -43,7 +43,10 @@ def as_ingested(folder: Path, batch: Batch) -> None:
         if is_numbered:
             rows = rows.drop_columns("id")
             rows = rows.rename_columns({KEY_NAME: "id"}) if batch.key == KEY_NAME else rows
-        marks = {matrix_mark.KEY: batch.has_default_ids, _UNIT_VECTORS: batch.metric == "cosine"}
+        marks = {
+            matrix_mark.KEY: batch.has_row_numbers and not is_numbered,
+            _UNIT_VECTORS: batch.metric == "cosine",
+        }
         if any(marks.values()):
             rows = rows.replace_schema_metadata({key: "true" for key, holds in marks.items() if holds})
         pq.write_table(rows if is_numbered else _with_ids_in(rows, batch.id_type), path)

@@ -16,11 +16,11 @@ from collections.abc import Iterable, Iterator
 from dataclasses import dataclass, replace
 from functools import cache, partial
 from pathlib import Path
-from typing import TYPE_CHECKING
+from typing import TYPE_CHECKING, NamedTuple
 
 from kestrel._native import StoreError
 from kestrel.cluster import membership
-from kestrel.cluster.catalog import admission, catalog, datasets, keys
+from kestrel.cluster.catalog import admission, catalog, datasets, keys, summary
 from kestrel.cluster.catalog.manifest import Batch, DurableFile, Manifest, Result, is_shard
 from kestrel.cluster.catalog.records import ACTIVE
 from kestrel.cluster.catalog.stored_times import StoredTimes
@@ -34,13 +34,13 @@ from kestrel.cluster.restore.removals import was_removed
 from kestrel.core.files import sync, sync_folders_above
 from kestrel.core.parallel import in_parallel
 from kestrel.core.result_format import id_type_of
-from kestrel.errors import ConflictError, DataLostError, NotFoundError, UnavailableError
+from kestrel.errors import ConflictError, DataLostError, KestrelError, NotFoundError, UnavailableError
 
 if TYPE_CHECKING:
     import pyarrow as pa
 
 _START_OR_RETIRE = (
-    "start every host, and adopt again; for one that is gone for good, `kestrel orphans write-off HOST`, "
+    "start every host, and try again; for one that is gone for good, `kestrel orphans write-off HOST`, "
     "or `kestrel drain` it if it has been up since the restore"
 )
 
@@ -80,43 +80,58 @@ def describe(etcd: Etcd, folder: str) -> Orphan:
     return Orphan(folder, owner, nodes, sum(entry.value["bytes"] for entry in reports))
 
 
-def adopt(
-    config: Config,
-    etcd: Etcd,
-    orphan: Orphan,
-    *,
-    as_dropped: bool = False,
-    is_named: bool = True,
-    ahead_of: tuple[int, ...] = (),
-    with_equal_rows: bool = False,
-) -> str:
-    """Makes it the batch or the committed job that it was, and returns what to tell the operator.
+class Choices(NamedTuple):
+    """The operator's word on an adoption."""
 
-    It takes the place of a record whose files are gone, and never of one that can be read. With `as_dropped`,
-    a batch joins no dataset, and serves only the results whose kept columns lie in it.
-    A batch that has been dropped, or a copy of one, joins its dataset only if it `is_named` by the operator.
-    One that shares a vector with a batch, where no job could tell a repeat, joins it only `with_equal_rows`.
-    For `ahead_of`, see `Places.for_orphan`.
-    Repair then sees to its second copies.
+    #: A batch that has been dropped, or a copy of one, joins its dataset only if it is named.
+    is_named: bool = True
+    #: A batch joins no dataset, and serves only the results whose kept columns lie in it.
+    as_dropped: bool = False
+    #: A batch joins although it shares a vector with another, where no job could tell a repeat.
+    with_equal_rows: bool = False
+    #: A batch without names has the features of those that were ingested without it, in their order.
+    by_position: bool = False
+    #: See `Places.for_orphan`.
+    ahead_of: tuple[int, ...] = ()
+
+
+def adopt(config: Config, etcd: Etcd, folder: str, choices: Choices) -> str:
+    """Makes an orphan the batch or the committed job that it was, and returns what to tell the operator.
+
+    It takes the place of a record whose files are gone, and never of one that can be read.
+    Repair then sees to its second copies. A batch whose drop a restore has undone is adopted just by keeping it.
     """
+    try:
+        return _adopt(config, etcd, describe(etcd, folder), choices)
+    except KestrelError:
+        # Another command may have adopted it meanwhile. Any advice would then be about its only copy.
+        if not (manifest := etcd.get(keys.manifest(folder))):
+            raise
+    dataset, owner = catalog.dataset_of(folder), manifest.value["owner"]
+    if dataset and etcd.get(keys.dropped(dataset, folder)):
+        return f"The catalog already has {owner}, as dropped."
+    if was_removed(etcd, folder):
+        etcd.delete(keys.removed(folder))
+        return f"Kept {owner}, although it was dropped before the restore."
+    return f"The catalog already has {owner}."
+
+
+def _adopt(config: Config, etcd: Etcd, orphan: Orphan, choices: Choices) -> str:
     folder = orphan.folder
     if not (label := etcd.get(keys.label(folder))):
         remedy = f"if it is a batch, `kestrel orphans copy {folder} OUT` gives its points, to ingest again"
         raise NotFoundError(f"{folder} has no label, and may never have been finished: {remedy}")
-    if not is_named and was_dropped(etcd, folder, label.value):
+    if not choices.is_named and was_dropped(etcd, folder, label.value):
         if not _readers(etcd, folder):
             return (
                 f"Left {folder}: it is a copy of {orphan.owner}, which has since been dropped. "
                 "Name it to adopt it all the same, or discard it with --last-copy."
             )
-        as_dropped = True
+        choices = choices._replace(as_dropped=True)
     manifest = Manifest.decode(label.value["manifest"])
-    held = _holders(config, membership.members(etcd), folder, orphan.nodes)
-    files = [file._replace(nodes=tuple(held[file.path(folder), file.checksum])) for file in manifest.files]
+    files = _located(config, etcd, orphan, manifest.files)
     if missing := sum(not file.nodes for file in files):
-        found = f"{missing} of the {len(files)} files of {orphan.owner} are on no node that is up and has reported"
-        if down := _down(config, etcd, membership.members(etcd)):
-            raise UnavailableError(f"{found}, and may be on {down}, now down: {_START_OR_RETIRE}")
+        found = f"{missing} of the {len(files)} files of {orphan.owner} are on no node"
         raise DataLostError(
             f"{found}: save the rest with `kestrel orphans copy {folder} OUT`, "
             f"and then `kestrel orphans discard {folder} --last-copy`"
@@ -127,24 +142,41 @@ def adopt(
     if catalog.is_recorded(etcd, folder, records := sorted(label.value["records"])):
         _record(etcd, folder, manifest, [], catalog.seal_folder(folder, manifest, records))
         return f"Adopted {manifest.owner}, of which the catalog had lost only the list of files."
-    return _adopt_batch(config, etcd, *batch_in(label.value), manifest, as_dropped, ahead_of, with_equal_rows)
+    return _adopt_batch(config, etcd, *batch_in(label.value), manifest, choices)
+
+
+def _located(config: Config, etcd: Etcd, orphan: Orphan, files: list[DurableFile]) -> list[DurableFile]:
+    """The files with their holders. A file has none only if every node that could have it has said that it does not."""
+    members = membership.members(etcd)
+    for nodes in (orphan.nodes, members):  # A node joins before it reports its orphans.
+        held = _holders(config, members, orphan.folder, nodes)
+        files = [file._replace(nodes=tuple(held[file.path(orphan.folder), file.checksum])) for file in files]
+        if all(file.nodes for file in files):
+            return files
+    _require_every_node(config, etcd, members, f"some files of {orphan.owner} are on no node that is up")
+    return files
+
+
+def _require_every_node(config: Config, etcd: Etcd, members: Iterable[str], found: str) -> None:
+    if down := _down(config, etcd, members):
+        raise UnavailableError(f"{found}, and may be on {down}, now down: {_START_OR_RETIRE}")
 
 
 def _adopt_batch(
-    config: Config,
-    etcd: Etcd,
-    dataset: str,
-    batch: Batch,
-    manifest: Manifest,
-    as_dropped: bool,
-    ahead_of: tuple[int, ...],
-    with_equal_rows: bool,
+    config: Config, etcd: Etcd, dataset: str, batch: Batch, manifest: Manifest, choices: Choices
 ) -> str:
-    folder = batch.folder
+    def require_whole() -> None:
+        if not _is_whole(config, membership.members(etcd), folder, manifest.files):
+            raise DataLostError(f"a file of {folder} is corrupt, so it takes no other batch's place")
+
+    folder, as_dropped = batch.folder, choices.as_dropped
     twin = None if as_dropped else _whole_twin(config, etcd, dataset, batch, manifest)
+    if twin and twins.has_lost_its_place(etcd, dataset, batch, twin):  # It gives way below, as a spare copy.
+        batch, twin = replace(batch, model=batch.model or twin.model), None
     if twin and _is_revived(etcd, twin, batch):
         twins.note_unfit(etcd, dataset, [twin])
         _require_readers_in_sight(config, etcd, batch)
+        require_whole()
         raise ConflictError(
             f"{folder} was ingested after batch {twin.name} was dropped, which a restore has undone: "
             f"{_drop(dataset, twin)} once more, and adopt again"
@@ -170,6 +202,7 @@ def _adopt_batch(
     objectors = admission.objections(dataset, live, candidate)
     if conflicts := list({other.folder: other for other, _ in objectors}.values()):
         twins.note_unfit(etcd, dataset, conflicts)
+        require_whole()
     for conflict in conflicts:
         # If it is a copy of the orphan, it is not whole, and whatever is left of it can be spared. But kept
         # columns are read by folder, perhaps by a result that is on the very nodes that are down.
@@ -184,20 +217,50 @@ def _adopt_batch(
             f"(ingested {conflict.ingested_at}), and each is the last copy of what it holds: to have this one in "
             f"its place, {_drop(dataset, conflict)} and adopt again{keep_both}"
         )
-    if conflicts and not _is_whole(config, membership.members(etcd), folder, manifest.files):
-        raise DataLostError(f"a file of {folder} is corrupt, so it takes no other batch's place")
-    if not with_equal_rows:
+    _refuse_overtaking(etcd, dataset, batch, {each.folder for each in conflicts}, choices.by_position)
+    if not choices.with_equal_rows:
         _refuse_equal_rows(config, etcd, dataset, batch, manifest, {each.folder for each in conflicts})
     # The orphan stops the dataset's jobs until it is recorded, so none can run between these two steps.
     datasets.drop_exactly(etcd, dataset, conflicts)
     ordinals.place_later_ingests(etcd, dataset)
     if isinstance(room := admission.admit(etcd, dataset, candidate), Batch):
         raise _overtaken(manifest)
-    ordinal = batch.ordinal or ordinals.Places(etcd, dataset).for_orphan(batch, room.ordinal, ahead_of)
+    ordinal = batch.ordinal or ordinals.Places(etcd, dataset).for_orphan(
+        batch, room.ordinal, choices.ahead_of
+    )
     writes = room.filling(replace(batch, ordinal=ordinal), manifest)
     _record(etcd, folder, manifest, room.conditions, [*writes, Put(keys.adopted(dataset), folder)])
     names = ", ".join(conflict.name for conflict in conflicts)
-    return f"Adopted {manifest.owner}{f', in place of {names}, whose files are gone' if conflicts else ''}."
+    return f"Adopted {manifest.owner}{f', in place of {names}, which was a copy of it or had lost its files' if conflicts else ''}."
+
+
+def _refuse_overtaking(etcd: Etcd, dataset: str, batch: Batch, leaving: set[str], by_position: bool) -> None:
+    """Asks what `ingest` would have asked of the batches that came while this orphan was out of sight."""
+    samples = summary.read(etcd, dataset)[0].samples
+    lacks_names = not (batch.features or by_position) and admission.features_of(samples)
+    if not (lacks_names or (batch.model and not all(each.model for each in samples))):
+        return
+    places = ordinals.Places(etcd, dataset)
+    live = [each for each in places.live if each.folder not in leaving]
+    later = [each for each in live if not places.stood_together(batch, each)]
+    if batch.model and not any(each.model for each in later):
+        for other in (other for other in later if other.generation > batch.generation):
+            raise ConflictError(
+                f"{batch.folder} has the model {batch.model}, and batch {other.name}, which came after the restore, "
+                f"names none: if that model made it, repeat its ingest with --model, or else {_drop(dataset, other)}; "
+                "then adopt again"
+            )
+    if (
+        lacks_names
+        and live
+        and live == later
+        and all(each.features and not each.is_by_position for each in live)
+    ):
+        raise ConflictError(
+            f"batch {batch.name} ({batch.folder}) has no names for its features, and dataset {dataset} has since been "
+            f"given {', '.join(live[0].features)}: if it has them in that order, adopt it with --by-position; if not, "
+            "drop the later batches, and ingest them again once it is adopted"
+        )
 
 
 def _refuse_equal_rows(
@@ -253,8 +316,7 @@ def _candidate(config: Config, etcd: Etcd, batch: Batch, manifest: Manifest) -> 
     contents = partial(_contents, config, etcd, manifest, batch)
     return admission.Candidate(
         batch,
-        by_position=True,
-        checks_ids=not batch.is_of_earlier_release,
+        is_orphan=True,
         has_rows_of=has_rows_of,
         times_fit=StoredTimes(contents).fit,
     )
@@ -361,6 +423,8 @@ def loss(config: Config, etcd: Etcd, orphan: Orphan) -> str | None:
     twin = _whole_twin(config, etcd, dataset, batch, Manifest.decode(label.value["manifest"]))
     if not twin or _is_revived(etcd, twin, batch):
         return orphan.owner
+    if twins.has_lost_its_place(etcd, dataset, batch, twin):
+        return f"the place of batch {batch.name} among the batches of dataset {dataset}"
     return _unseen_readers(config, etcd, batch)
 
 
@@ -393,24 +457,27 @@ def copy(config: Config, etcd: Etcd, orphan: Orphan, out: Path) -> int:
     if os.path.lexists(out):
         raise ConflictError(f"{out} exists: choose another folder")
     client, members = config.store_client(), membership.members(etcd)
-    files = {
-        key: nodes
-        for key, nodes in _holders(config, members, orphan.folder, orphan.nodes).items()
-        if key[0].endswith(".parquet")
-    }
-    label, corrupt = etcd.get(keys.label(orphan.folder)), []
-    listed = Manifest.decode(label.value["manifest"]).files if label else []
-    named = [(file.path(orphan.folder), file.checksum) for file in listed if file.name.endswith(".parquet")]
-    missing = sum(file not in files for file in named)
-    if label:  # Any others are scratch.
-        files = {file: files[file] for file in named if file in files}
+    if label := etcd.get(keys.label(orphan.folder)):  # Any files that it does not name are scratch.
+        listed = [
+            file for file in Manifest.decode(label.value["manifest"]).files if file.name.endswith(".parquet")
+        ]
+        located = _located(config, etcd, orphan, listed)
+        held = {(file.path(orphan.folder), file.checksum): list(file.nodes) for file in located}
+    else:
+        held = _holders(config, members, orphan.folder, members)
+    files = {key: nodes for key, nodes in held.items() if nodes and key[0].endswith(".parquet")}
+    missing, corrupt = sum(not nodes for nodes in held.values()), []
     with _appearing_whole(out) as stage:
         for (path, checksum), nodes in files.items():
             try:
-                data = client.get([members[node].peer for node in nodes], path, checksum)
+                holders = membership.present(nodes, members)
+                if not holders:
+                    raise UnavailableError(f"a holder of {path} has just started: copy it again")
+                data = client.get([holder.peer for holder in holders], path, checksum)
             except StoreError as error:
                 if not is_loss(error):
                     raise explain(f"cannot copy {path}", [error]) from None
+                _require_every_node(config, etcd, members, f"no node that is up has a good copy of {path}")
                 corrupt.append(path)
             else:
                 (stage / Path(path).name).write_bytes(data)
@@ -420,14 +487,10 @@ def copy(config: Config, etcd: Etcd, orphan: Orphan, out: Path) -> int:
             copied_files.give_ids_their_type(stage, batch_in(label.value)[1].id_type)
         elif label:
             copied_files.as_ingested(stage, batch_in(label.value)[1])
-    if corrupt:
+    if lacking := len(corrupt) + missing:
         raise DataLostError(
-            f"{out} lacks {corrupt[0]}, of which no node that is up has a good copy: start every host, and copy it again"
-        )
-    if missing:
-        raise DataLostError(
-            f"{out} lacks {missing} of the {len(named)} files of {orphan.owner}, which are on no node that "
-            "is up and has reported: start every host, and copy it again"
+            f"{out} lacks {lacking} of the {len(held)} files of {orphan.owner or orphan.folder}, of which no node "
+            f"has a good copy{f', such as {corrupt[0]}' if corrupt else ''}"
         )
     if not label and catalog.dataset_of(orphan.folder) and copied_files.may_have_negative_ids(out):
         raise ConflictError(
@@ -459,9 +522,9 @@ def _appearing_whole(out: Path) -> Iterator[Path]:
         shutil.rmtree(stage, ignore_errors=True)
 
 
-def is_second_copy(etcd: Etcd, label: dict) -> bool:
-    """Whether, by the records alone, the dataset has a batch with the name and the contents of this orphan."""
-    return bool(_twin(etcd, *batch_in(label), Manifest.decode(label["manifest"])))
+def twin_of(etcd: Etcd, label: dict) -> Batch | None:
+    """The live batch that, by the records alone, has the name and the contents of this orphan."""
+    return _twin(etcd, *batch_in(label), Manifest.decode(label["manifest"]))
 
 
 def _twin(etcd: Etcd, dataset: str, batch: Batch, manifest: Manifest) -> Batch | None:
@@ -475,9 +538,7 @@ def was_dropped(etcd: Etcd, folder: str, label: dict) -> bool:
     """Whether this batch or its twin has been dropped, and its points have not been ingested once more."""
     if not (dataset := catalog.dataset_of(folder)):
         return False
-    return (was_removed(etcd, folder) or twins.was_dropped(etcd, dataset, folder)) and not is_second_copy(
-        etcd, label
-    )
+    return twins.is_unwanted(etcd, dataset, folder) and not twin_of(etcd, label)
 
 
 def _readers(etcd: Etcd, folder: str) -> str:

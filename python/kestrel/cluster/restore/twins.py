@@ -15,6 +15,7 @@ from kestrel.cluster.catalog.manifest import Batch, DurableFile, Manifest, is_sh
 from kestrel.cluster.etcd import Etcd, Get, Modified, Put
 from kestrel.cluster.etcd.fence import RESTORED
 from kestrel.cluster.restore.labels import batch_in, of_orphaned_batches
+from kestrel.cluster.restore.removals import was_removed
 from kestrel.errors import NotFoundError
 
 
@@ -23,17 +24,42 @@ def is_copy(etcd: Etcd, live: Batch, batch: Batch, manifest: Manifest) -> bool:
 
     One of another name may be about to be dropped again. The digest leaves out kept values, so their files are compared.
     """
-
-    def contents(batch: Batch, files: list[DurableFile]) -> tuple:
-        kept = sorted(file.checksum for file in files if not is_shard(file))
-        return batch.name, batch.digest, batch.dim, batch.metric, batch.id_type, kept
-
     # Rows that were numbered have the digest of the same rows with ids from 0.
     if None not in (live.key, batch.key) and live.lacks_ids != batch.lacks_ids:
         return False
     return (live.digest == batch.digest and live.folder != batch.folder) and (
-        contents(live, catalog.locate(etcd, live.folder)) == contents(batch, manifest.files)
+        _contents(live, catalog.locate(etcd, live.folder)) == _contents(batch, manifest.files)
     )
+
+
+def _contents(batch: Batch, files: list[DurableFile]) -> tuple[object, ...]:
+    kept = sorted(file.checksum for file in files if not is_shard(file))
+    return batch.name, batch.digest, batch.dim, batch.metric, batch.id_type, kept
+
+
+def has_lost_its_place(etcd: Etcd, dataset: str, orphan: Batch, twin: Batch) -> bool:
+    """Whether the twin only repeats the orphan's ingest, across a restore, and so belongs where the orphan stood.
+
+    Within one catalog, a batch is stored twice only if it was dropped in between.
+    """
+    is_earlier = bool(orphan.ordinal) and orphan.generation < twin.generation
+    return is_earlier and not is_unwanted(etcd, dataset, orphan.folder)
+
+
+def earlier_places(etcd: Etcd, dataset: str, batch: Batch, manifest: Manifest) -> Iterator[tuple[int, ...]]:
+    """The ordinals of the orphans that this new batch repeats."""
+    for label in of_orphaned_batches(etcd, dataset):
+        if (orphan := batch_in(label)[1]).digest == batch.digest:
+            is_same = _contents(orphan, Manifest.decode(label["manifest"]).files) == _contents(
+                batch, manifest.files
+            )
+            if is_same and has_lost_its_place(etcd, dataset, orphan, batch):
+                yield orphan.ordinal
+
+
+def is_unwanted(etcd: Etcd, dataset: str, folder: str) -> bool:
+    """Whether this orphan was dropped before the restore, or the batch that stood for it has been since."""
+    return was_removed(etcd, folder) or was_dropped(etcd, dataset, folder)
 
 
 def note_whole(etcd: Etcd, folder: str, twin: Batch) -> None:

@@ -109,7 +109,7 @@ def unchanged_batch(config: Config, etcd: Etcd, feed: Feed) -> Acknowledgement |
         return None
     with contextlib.suppress(NotFoundError):  # It has just been dropped.
         if check_folder(config.store_client(), etcd, batch.folder).verdict is Verdict.YES:
-            return vouch(etcd, Acknowledgement(batch, is_new=False))
+            return vouch(etcd, feed.dataset, Acknowledgement(batch, is_new=False), feed.model)
     return None
 
 

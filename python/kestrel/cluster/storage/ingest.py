@@ -15,14 +15,14 @@ from kestrel.cluster.catalog.stored_times import StoredTimes
 from kestrel.cluster.config import Config
 from kestrel.cluster.errors import Unknown
 from kestrel.cluster.etcd import Etcd, Session
-from kestrel.cluster.restore import labels
+from kestrel.cluster.restore import labels, twins
 from kestrel.cluster.restore.removals import was_removed
 from kestrel.cluster.storage import identity
 from kestrel.cluster.storage.confirmation import Original, confirm_copies
 from kestrel.cluster.storage.reading import SealedFolder
 from kestrel.cluster.storage.upload import FolderLost, Upload, takers
 from kestrel.errors import ConflictError, InputError, NotFoundError, UnavailableError
-from kestrel.io import columns, kept_files
+from kestrel.io import kept_files
 from kestrel.io.source import Source, refuse_unused_option
 
 #: An ingest that is silent for this long loses its folder, and starts again if it wakes.
@@ -70,16 +70,18 @@ def ingest(
     by_position: bool = False,
     first_id: int | None = None,
     model: str | None = None,
+    with_equal_rows: bool = False,
 ) -> Acknowledgement:
     """Returns once every point is fsynced on two hosts and the batch is recorded. Safe to repeat.
 
     `progress` hears how many rows are stored so far. Raises `InputError`, and adds nothing, if the input's files
-    change before all are stored. For `by_position`, see `Candidate`. `first_id` is the
-    user's, if there is one. Files must have been opened with it.
+    change before all are stored. For `by_position`, see `Batch`. `first_id` is the
+    user's, if there is one. Files must have been opened with it. `with_equal_rows` skips `identity.refuse_rows_without_ids`.
     """
     datasets.check_name("dataset", dataset)
     if name is not None:
         datasets.check_name("batch", name)
+    admission.check_model(model)
     refuse_unused_option(source)
     first_id = identity.first_id_of(source, first_id)
     if config.period_scale == 1:  # An early refusal is not worth a second read of a large cluster's nodes.
@@ -88,13 +90,13 @@ def ingest(
     with contextlib.ExitStack() as stack:
         for _ in range(_ATTEMPTS):
             if not offer:
-                live, orphans = _neighbours(etcd, dataset, source)
-                admission.require_model(dataset, live + orphans, model)
-                matched = _in_known_types(
-                    dataset, live + orphans, _matched(etcd, dataset, live + orphans, source, first_id)
-                )
-                for _, error in admission.misfits(dataset, live, _outline(matched, model)):
-                    raise error
+                live, orphans = _neighbours(etcd, dataset)
+                with _blaming(orphans):
+                    matched = _matched(etcd, dataset, live + orphans, source, first_id)
+                    matched = _in_known_types(dataset, live + orphans, matched)
+                    outline = replace(_outline(matched, model), is_by_position=by_position)
+                    for _, error in _known_objections(dataset, live, orphans, outline):
+                        raise error
             with Session(etcd, _LEASE_SECONDS) as session:
                 upload = Upload(config, session, dataset, matched.points)
                 try:
@@ -103,17 +105,13 @@ def ingest(
                     offer = offer or _validated(
                         dataset, matched, stack, name, feed_stamp, by_position, first_id, model
                     )
-                    for _, error in admission.unconfirmed_order(
-                        dataset, [] if live else orphans, offer.candidate
-                    ):
-                        raise error
-                    acknowledgement = _add(config, session, offer, upload, progress)
+                    acknowledgement = _add(config, session, offer, upload, progress, with_equal_rows)
                 except FolderLost:
                     continue
                 except admission.Unmatched:  # Another batch has come since this input was matched.
                     offer = None
                     continue
-            return vouch(etcd, acknowledgement)
+            return vouch(etcd, dataset, acknowledgement, model)
     raise UnavailableError("the ingest kept losing touch with etcd, and added nothing; run it again")
 
 
@@ -126,27 +124,48 @@ def rehearse(etcd: Etcd, dataset: str, source: Source, others: list[Batch]) -> B
         return _validated(dataset, matched, stack).candidate.batch
 
 
-def vouch(etcd: Etcd, acknowledgement: Acknowledgement) -> Acknowledgement:
-    """The last step before any word that a batch is stored."""
+def vouch(etcd: Etcd, dataset: str, acknowledgement: Acknowledgement, model: str | None) -> Acknowledgement:
+    """The last step before any word that a batch is stored. A repeat may be the first to name the dataset's model."""
+    if model and not (batch := acknowledgement.batch).model:
+        acknowledgement = acknowledgement._replace(batch=admission.name_model(etcd, dataset, batch, model))
     catalog.confirm_sealed(etcd, acknowledgement.batch.folder)
     return acknowledgement
 
 
-def _neighbours(etcd: Etcd, dataset: str, source: Source) -> tuple[list[Batch], list[Batch]]:
-    """One of each shape of the live batches, and of the orphans that could be adopted beside both those and this input."""
-
-    def names(batch: Batch) -> tuple[int, str, set[str]]:
-        return batch.dim, batch.metric, set(batch.kept)
-
-    def could_join(orphan: Batch) -> bool:
-        features = (sorted(map(columns.fold, each.features)) for each in (orphan, own))
-        is_alike = names(orphan) == names(own) and columns.line_up(*features)
-        return is_alike and not any(admission.misfits(dataset, samples, orphan))
-
+def _neighbours(etcd: Etcd, dataset: str) -> tuple[list[Batch], list[Batch]]:
+    """One of each shape of the live batches, and of the orphans that `adopt --all` could put beside them."""
     # The labels come first, so that a batch which is being adopted is seen at least once.
-    orphans = [labels.batch_in(label)[1] for label in labels.of_orphaned_batches(etcd, dataset)]
-    samples, own = list(summary.read(etcd, dataset)[0].samples), _outline(source)
-    return samples, list(filter(could_join, summary.one_of_each_shape(orphans)))
+    found = [labels.batch_in(label)[1] for label in labels.of_orphaned_batches(etcd, dataset)]
+    live, orphans = list(summary.read(etcd, dataset)[0].samples), list[Batch]()
+    for batch in sorted(found, key=lambda batch: batch.ordinal, reverse=True):
+        is_new = summary.Shape.of(batch) not in map(summary.Shape.of, live + orphans)
+        if is_new and not any(admission.misfits(dataset, live + orphans, batch)):
+            orphans += [] if twins.is_unwanted(etcd, dataset, batch.folder) else [batch]
+    return live, orphans
+
+
+def _known_objections(
+    dataset: str, live: list[Batch], orphans: list[Batch], outline: Batch
+) -> Iterator[tuple[Batch, InputError]]:
+    """Those that are known before a row is read. `admit` raises the others of the live batches, and `adopt` of the orphans."""
+    yield from admission.unnamed_model(dataset, live + orphans, outline)
+    yield from admission.misfits(dataset, live + orphans, outline)
+    if not live:
+        yield from admission.other_ids(dataset, orphans, outline)
+        yield from admission.unconfirmed_order(dataset, orphans, outline)
+
+
+@contextlib.contextmanager
+def _blaming(orphans: list[Batch]) -> Iterator[None]:
+    """A refusal names these, since `kestrel batches` does not show them."""
+    try:
+        yield
+    except InputError as error:
+        if not orphans:
+            raise
+        raise InputError(
+            f"{error}. The dataset's orphans count too, such as {orphans[0].folder}, until you adopt or discard them"
+        ) from None
 
 
 def _matched(etcd: Etcd, dataset: str, batches: list[Batch], source: Source, first_id: int | None) -> Source:
@@ -224,7 +243,7 @@ def _validated(
     if not 0 <= (first := first_id or source.first_id) <= 2**64 - source.points.rows:
         raise InputError(f"--first-id is {first}, but every row's id must be from 0 to 2^64 - 1")
     digest = kept_files.with_keys(points_digest := source.points.validate(), source.kept)
-    if identity.is_numbered_by_digest(source):
+    if identity.has_key(source):
         id_offset = kept_files.first_row_number(digest)
     elif id_offset := first - source.first_id:  # Points in memory are opened with numbers from 0.
         digest = kept_files.numbered_digest(source.points, first)
@@ -236,22 +255,30 @@ def _validated(
         digest=digest,
         keyed_digest=kept_files.keyed_digest(source.points, kept),
         first_id=first_id,
-        has_default_ids=not first_id and identity.has_row_numbers(source),
+        has_row_numbers=identity.has_row_numbers(source, first_id),
+        is_by_position=by_position,
         feed_stamp=feed_stamp,
     )
     source.points.check_unchanged()
     _native.failpoint("ingest.before_upload")
-    candidate = Candidate(batch, bool(name), by_position, has_rows_of=identity.finder(source, kept))
+    candidate = Candidate(batch, bool(name), has_rows_of=identity.finder(source, kept))
     return _Offer(dataset, candidate, source, kept, id_offset, points_digest)
 
 
 def _add(
-    config: Config, session: Session, offer: _Offer, upload: Upload, progress: Callable[[int], None]
+    config: Config,
+    session: Session,
+    offer: _Offer,
+    upload: Upload,
+    progress: Callable[[int], None],
+    with_equal_rows: bool,
 ) -> Acknowledgement:
     etcd, is_open, unanswered = session.etcd, True, None
     times = StoredTimes(partial(_kept_files, config, etcd, config.store_client(), offer))
     offer = offer._replace(candidate=offer.candidate._replace(times_fit=times.fit))
     room = admission.admit(etcd, offer.dataset, offer.candidate)
+    if not (isinstance(room, Batch) or with_equal_rows):
+        identity.refuse_rows_without_ids(config, etcd, offer.dataset, offer.source, offer.kept.key)
     while not isinstance(room, Batch):
         if not is_open:
             # An unanswered record may have landed and been dropped since. Starting over would undo that.
@@ -271,6 +298,8 @@ def _add(
                 ordinal=room.ordinal,
             )
             manifest = Manifest(f"batch {batch.name} of dataset {offer.dataset}", files)
+            places = twins.earlier_places(etcd, offer.dataset, batch, manifest)
+            batch = replace(batch, ordinal=max(places, default=batch.ordinal))
             sealing = room.filling(batch, manifest)
             upload.store_label(sealing)
             _native.failpoint("ingest.before_record")
@@ -356,9 +385,11 @@ def _other_numbers(offer: _Offer, twin: Batch, folder: SealedFolder) -> str | No
     """How the twin's ids differ from the offer's, if they do. No digest covers where the rows' numbers start."""
     import numpy as np
 
+    if twin.key and twin.key == offer.kept.key:
+        return None
     shard = next(filter(is_shard, folder.files))
     first_id = int(np.frombuffer(folder.read_ids(shard, np.arange(shard.rows)), np.uint64).min())
-    is_by_digest = identity.is_numbered_by_digest(offer.source)
+    is_by_digest = identity.has_key(offer.source)
     if first_id == kept_files.first_row_number(twin.digest):
         return None if is_by_digest else "without their ids"
     is_same = twin.digest == offer.candidate.batch.digest or first_id == offer.source.first_id
