@@ -269,15 +269,10 @@ def check_folder(
         # Each batch is numbered by itself, so only the order within one matters.
         if len(report.get("batches", ())) < 2:
             _refuse_inversion(paths, pieces, trusted_order, len(paths) == len(given))
-    first_ids = report.get("first_ids", [None])
-    has_first_ids = None not in first_ids and len(first_ids) in (1, len(inputs))
-    is_numbered = any(isinstance(piece, _RowGroups) and piece.first_id is not None for piece in points)
-    if "query_batches" in report and (is_numbered or report.get("repeats")):
-        raise InputError(
-            f"the job that made {out} numbered its rows, or left out repeats; verify that job itself"
+    if "batches" in report:
+        points = _as_ingested(
+            inputs, points, asked, results, Reading(*columns, True, claims.metric, trusted_order), report
         )
-    if (has_first_ids and not report.get("repeats")) or ("batches" in report and is_numbered):
-        points = _numbered_as_batches(inputs, Reading(*columns, True, claims.metric, trusted_order), report)
     if report.get("repeats") and all(isinstance(piece, _RowGroups) for piece in points):
         points = _without_repeats(
             points, inputs, Reading(*columns, True, claims.metric, trusted_order), report
@@ -286,7 +281,8 @@ def check_folder(
         # Each matrix was numbered from 0, and the job saw to it that the longest has the rows of all the others.
         each = (_pieces(local_files([path]), list(columns)) for path in inputs)
         points = max(each, key=lambda pieces: sum(piece.rows for piece in pieces))
-    if "without_file" in report and sum(piece.rows for piece in points) > report["points"]:
+    searched_rows = report.get("points", 0) + report.get("queries", 0)
+    if "without_file" in report and sum(piece.rows for piece in points + asked) > searched_rows:
         raise InputError(
             f"{out} was made with --without, and does not say which rows that left out; "
             "verify the job itself, or give the input without them"
@@ -394,12 +390,64 @@ def _kept_sources(rows: list[Piece], id_column: str, names: list[str], report: d
     return {name: sources.get(name, name) for name in [*(sources if report else ()), *names] if name in known}
 
 
+def _as_ingested(
+    inputs: Sequence[str | os.PathLike],
+    points: list[Piece],
+    asked: list[Piece],
+    results: list[Piece],
+    reading: Reading,
+    report: dict,
+) -> list[Piece]:
+    """The points of an export's input with the ids that `ingest` gave them. Raises `InputError` if the report does not tell those."""
+    first_ids, repeats = (
+        [each for each in report.get("first_ids", ()) if each is not None],
+        report.get("repeats"),
+    )
+    matrices = [piece for piece in points + asked if isinstance(piece, _MatrixRows)]
+    tables = [
+        piece for piece in points + asked if isinstance(piece, _RowGroups) and piece.first_id is not None
+    ]
+    if "query_batches" in report:
+        is_unknown = tables or repeats or (matrices and any(first_ids))
+    else:
+        is_unknown = repeats and matrices and (any(first_ids) or len(matrices) < len(points))
+    if is_unknown or (tables and not first_ids and _has_first_ids_beside_keys(points, results)):
+        raise InputError(
+            "the export does not tell how its job numbered these rows, or which it left out as repeats; verify that job itself"
+        )
+    if "query_batches" in report or not (tables or (matrices and first_ids and not repeats)):
+        return points
+    if len(report["batches"]) in (1, len(inputs)):
+        return _numbered_as_batches(inputs, reading, report)
+    if len(matrices) == len(points) and len(first_ids) == len(report["batches"]) and not min(first_ids):
+        if {*first_ids} <= {piece.first_id for piece in matrices}:  # Each range begins where the last ended.
+            return points
+    raise InputError(
+        f"the job numbered the rows of {len(report['batches'])} batches; give one file or folder for each"
+    )
+
+
+def _has_first_ids_beside_keys(points: list[Piece], results: list[Piece]) -> bool:
+    """Release 0.5 took those, and recorded none. A digest gives a batch such small numbers once in 2^22 times."""
+    if not all(isinstance(piece, _RowGroups) and piece.key for piece in points):
+        return False
+    ids = (batch[0] for piece in results for batch in dataclasses.replace(piece, columns=["id"]).batches())
+    small = sum(int((run.drop_null().to_numpy() < 2**40).sum()) for run in ids)
+    return small >= max(2, min(piece.rows for piece in points))
+
+
 def _numbered_as_batches(inputs: Sequence[str | os.PathLike], reading: Reading, report: dict) -> list[Piece]:
-    """The pieces of an export's input, with the row numbers that `ingest` gave to each of the report's batches."""
-    if (count := len(report["batches"])) not in (1, len(inputs)):
-        raise InputError(f"the job numbered the rows of {count} batches; give one file or folder for each")
-    pieces, each = [], [inputs] if count == 1 else [[path] for path in inputs]
-    for paths, first_id in zip(each, report.get("first_ids", [None] * count), strict=True):
+    """The pieces of an input with one part for each of the report's batches, with the row numbers that `ingest` gave."""
+
+    def takes_a_first_id(paths: Sequence[str | os.PathLike]) -> bool:
+        own = _pieces(local_files(paths), list(reading[:2]))
+        return any(piece.first_id is not None and not getattr(piece, "key", None) for piece in own)
+
+    pieces, each = [], [inputs] if len(report["batches"]) == 1 else [[path] for path in inputs]
+    # The report has them ascending, after a None for each batch that had none.
+    first_ids, parts = report.get("first_ids", [None] * len(each)), sorted(each, key=takes_a_first_id)
+    for paths in each:
+        first_id = first_ids[parts.index(paths)]
         if first_id is not None:
             pieces += _pieces(local_files(paths), list(reading[:2]), first_id=first_id)
             continue

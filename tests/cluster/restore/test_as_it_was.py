@@ -13,6 +13,7 @@ from kestrel.cluster.restore import adoption_order, copied_files
 from kestrel.errors import ConflictError
 
 from tests.cluster.restore.test_across_a_restore import restore
+from tests.cluster.restore.test_before_the_adoption import out_of_sight
 from tests.files import find_files
 
 DAYS = ["mon", "tue", "wed", "thu", "fri", "sat"]
@@ -76,7 +77,11 @@ def story(start_module_rig):
     ingest = client.ingest
     ingest("days", rig.points(20, 50), batch=DAYS[-1])
     ingest("named", features(20, "cba"))
-    ingest("signs", rig.points(20, 2**63).append_column("card", [np.arange(20, dtype=np.int32)]), keep="card")
+    rig.until(lambda: rig.etcd.get(keys.label(copied)))
+    with out_of_sight(rig, copied):
+        ingest(
+            "signs", rig.points(20, 2**63).append_column("card", [np.arange(20, dtype=np.int32)]), keep="card"
+        )
     rig.kestrel("orphans", "copy", copied, rig.folder / "copy")
     advice = rig.kestrel("orphans", "copy", angles, rig.folder / "angles").stdout
     said = rig.kestrel("orphans", "adopt", "--all", check=False)

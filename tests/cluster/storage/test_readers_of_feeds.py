@@ -7,6 +7,7 @@ import pytest
 from deltalake import write_deltalake
 from kestrel import cli
 from kestrel.errors import InputError, WrongResultError
+from kestrel.io import kept_files
 
 
 @pytest.mark.parametrize(
@@ -91,6 +92,38 @@ def test_a_repeat_across_two_paths_of_one_batch_is_allowed_for(rig, tmp_path, is
     if not is_replayed:
         late = np.ones((1, 2), np.float32)
         assert kestrel.score(out, late, points=feeds) == rig.client.result(name).score(late)
+
+
+@pytest.mark.parametrize(
+    ("forms", "start", "options", "code"),
+    [
+        (("matrix", "ids"), 20, {}, 0),
+        (("matrix", "matrix"), 15, {"on_repeat": "first"}, 3),
+        (("matrix", "matrix"), 20, {"queries_batch": "1"}, 3),
+        (("ids", "ids"), 20, {"queries_batch": "1", "without": {"id": [1025]}}, 3),
+        (("key", "key"), 20, {}, 3),
+    ],
+)
+def test_a_right_export_is_passed_or_refused_however_its_rows_were_numbered(
+    rig, tmp_path, monkeypatch, forms, start, options, code
+):
+    name, out, feeds = tmp_path.name, str(tmp_path / "out"), []
+    points = np.random.default_rng(0).random((30, 2), np.float32)
+    for day, (form, rows) in enumerate(zip(forms, (np.arange(20), np.arange(start, 30)), strict=True)):
+        feeds.append(str(tmp_path / f"{day}.{'npy' if form == 'matrix' else 'parquet'}"))
+        if form == "matrix":
+            np.save(feeds[-1], points[rows])
+        else:
+            ids = (1000 + rows).astype(str if form == "key" else int)
+            pd.DataFrame({"id": ids, "vector": list(points[rows])}).to_parquet(feeds[-1])
+        with monkeypatch.context() as patch:  # Release 0.5 took a first id beside a key.
+            patch.setattr(kept_files, "first_row_number", lambda _, first_id=1000 + int(rows[0]): first_id)
+            rig.client.ingest(
+                name, feeds[-1], batch=str(day), first_id=1000 + rows[0] if form == "matrix" else None
+            )
+    rig.client.run(name, name, 3, **options).export(out)
+    given = [feeds[0], out, "--queries", feeds[1]] if "queries_batch" in options else [*feeds, out]
+    assert cli.main(["verify", *given]) == code
 
 
 @pytest.mark.parametrize("form", ["delta", "glob"])
