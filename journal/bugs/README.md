@@ -243,6 +243,7 @@ The entries go by component. Within each, those that lost data, gave a wrong ans
 
 ## `verify`
 
+- [`verify` rejected right exports of numbered feeds](verify-guessed-row-numbers.md)
 - [The verifier was killed for its memory on a result of many files](verifier-held-every-files-contenders.md)
 - [`verify` called swapped arguments a bug](verify-with-swapped-arguments.md)
 - [`verify` took a report's groups, and scaled scores, on trust](verify-took-groups-on-trust.md)
@@ -268,10 +269,16 @@ The entries go by component. Within each, those that lost data, gave a wrong ans
 
 ## Ingest and datasets
 
+- **Lost data:** [Rows with ids were left out as repeats of older row numbers](ids-lost-to-row-numbers.md)
+- **Lost data:** [Overlapping ranges that release 0.4 stored lost their points](stored-ranges-lost-points.md)
 - **Lost data:** [Ids from 0 were acknowledged, and never stored](ids-from-zero-passed-for-a-repeat.md)
 - **Lost data:** [`--if-changed` acknowledged what was not stored](if-changed-skipped-too-much.md)
 - **Lost data:** [A refused ingest erased the list of rejects](refused-ingest-erased-rejects.md)
 - **Lost data:** [A repeated ingest said "stored on two hosts" of a batch that no disk had](repeated-ingest-unconfirmed.md)
+- **Wrong answer:** [A first id beside a key gave rows other cards](first-id-beside-a-key.md)
+- **Wrong answer:** [A part of a batch without ids counted twice](part-of-a-batch-without-ids.md)
+- **Wrong answer:** [An ingest without a model joined a dataset that had just gained one](model-missed-in-a-race.md)
+- **Wrong answer:** [A repeated ingest forgot its model](repeat-forgot-its-model.md)
 - **Wrong answer:** [A feed without ids counted twice if its kept column had grown wider](wider-kept-type-hid-a-repeat.md)
 - **Wrong answer:** [A feed without ids counted twice if it was mended and sent again](mended-feed-counted-twice.md)
 - **Wrong answer:** [Rounded floats were cast to cards that do not exist](rounded-floats-became-cards.md)
@@ -472,6 +479,7 @@ The entries go by component. Within each, those that lost data, gave a wrong ans
 
 ## Backups, restores and orphans
 
+- **Lost data:** [A second adoption advised dropping the only copy](second-adoption-advised-a-drop.md)
 - **Lost data:** [Full disks forgot the hosts that were added](full-disks-forgot-added-hosts.md)
 - **Lost data:** [A remake let go of the batch that an adopted result held](remake-lost-the-pin.md)
 - **Lost data:** [A batch whose drop no node remembered passed for a copy of its successor](forgotten-drop.md)
@@ -487,6 +495,10 @@ The entries go by component. Within each, those that lost data, gave a wrong ans
 - **Lost data:** [A decision made before a restore was carried out after it](decision-outlives-a-restore.md)
 - **Lost data:** [Labels were saved late, and neither checked nor repaired](late-labels.md)
 - **Lost data:** [A revived batch passed for a safe copy of its successor](revived-batch-stood-for-its-successor.md)
+- **Wrong answer:** [An ingest that was repeated after a restore changed places with later batches](repeat-overtook-its-orphan.md)
+- **Wrong answer:** [An ingest of another model kept the orphans from being adopted](ingest-blocked-an-adoption.md)
+- **Wrong answer:** [An orphaned matrix took the names of a later batch unasked](matrix-adopted-by-position.md)
+- **Wrong answer:** [A restore put a dropped batch back into jobs in silence](dropped-batch-returned-in-silence.md)
 - **Wrong answer:** [An earlier release's orphans changed places if their holders came back late](late-holders-reordered-old-batches.md)
 - **Wrong answer:** [A backup that was taken beside orphans lost their order](backup-beside-orphans.md)
 - **Wrong answer:** [Under cosine, an orphan and its ingested copy both counted](cosine-copy-counted-twice.md)
@@ -508,6 +520,7 @@ The entries go by component. Within each, those that lost data, gave a wrong ans
 - **Wrong answer:** [After a restore of the user's own etcd, a job left out an acknowledged batch](own-etcd-restored-unnoticed.md)
 - **Wrong answer:** [A new node could hide a restore of the user's own etcd to before the upgrade](own-etcd-restore-hidden.md)
 - **Wrong answer:** [A job that was cancelled just after a restore of the user's own etcd left out a batch](cancelled-across-own-restore.md)
+- [Adoption and `orphans copy` called whole files lost](whole-orphans-called-lost.md)
 - [A dropped batch was called lost after a restore](spent-batch-called-lost.md)
 - [`backup` to a folder ended with the system's error](backup-to-a-folder.md)
 - [A full host, or one that died as a learner, held up a restore](full-or-dead-host-held-up-a-restore.md)

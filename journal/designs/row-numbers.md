@@ -38,7 +38,7 @@ Reading the ids to see whether they are consecutive would clear a few more batch
 | Read a sample of the old shards | Bounded | It misses a small part in silence. |
 | Refuse a vector that each side has once | No threshold, and bots pass | It reads the old batches for each ingest, and a coincidence needs the sender's word. |
 
-The last was built. It holds 20 bytes for each row of the input. COST
+The last was built. It holds 20 bytes for each row of the input.
 
 ## Between a restore and its adoption
 

@@ -130,7 +130,7 @@ NOTES: dict[str, str] = {
         until you drop or delete the catalog's.
 
         An orphan that was never finished may not be repaired in full, so copy or discard it soon. `copy` exits with
-        10 if it finds that files are missing.
+        10 if it finds that files are missing, or with 7 while a node that may have them is down.
 
         If you drop a batch of which an orphan is a second copy, the orphan usually counts as dropped too, and stops
         no job. If it does still stop jobs, discard it, since `adopt --all` would bring its points back.

@@ -13,7 +13,7 @@ from kestrel.cluster.restore import adoption_order, copied_files
 from kestrel.errors import ConflictError
 
 from tests.cluster.restore.test_across_a_restore import restore
-from tests.cluster.restore.test_before_the_adoption import out_of_sight
+from tests.cluster.restore.test_order_of_orphans import out_of_sight
 from tests.files import find_files
 
 DAYS = ["mon", "tue", "wed", "thu", "fri", "sat"]

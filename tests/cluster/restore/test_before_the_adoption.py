@@ -1,6 +1,5 @@
 """No batch that comes between a restore and its adoption gets ahead of the dataset's orphans."""
 
-import contextlib
 import shlex
 
 import numpy as np
@@ -12,21 +11,10 @@ from kestrel.errors import ConflictError, InputError
 from kestrel.io import kept_files
 
 from tests.cluster.restore.test_across_a_restore import restore
-from tests.cluster.restore.test_order_of_orphans import names, wait_for_labels
+from tests.cluster.restore.test_order_of_orphans import names, out_of_sight, wait_for_labels
 
 VALUES = np.random.default_rng(0).standard_normal((100, 2), np.float32)
 KEYS = [f"t{row}" for row in range(20)]
-
-
-@contextlib.contextmanager
-def out_of_sight(rig, *folders: str):
-    """An ingest meanwhile sees no more of these orphans than if their holders were down."""
-    labels = [label for folder in folders if (label := rig.etcd.get(keys.label(folder)))]
-    for label in labels:
-        rig.etcd.delete(label.key)
-    yield
-    for label in labels:
-        rig.etcd.put(label.key, label.value)
 
 
 def named(first_id: int, order: str) -> pa.Table:

@@ -1,5 +1,6 @@
 """An adopted batch gets back its place, whichever release ingested it, and into whichever catalog."""
 
+import contextlib
 import shutil
 
 import pytest
@@ -33,6 +34,17 @@ def wait_for_labels(rig) -> None:
     rig.until(lambda: not rig.etcd.list(keys.UNHEARD))
     for node in [*rig.config.nodes] * 2:  # Its first pass reports the labels once more.
         rig.wait_for_a_collection(node)
+
+
+@contextlib.contextmanager
+def out_of_sight(rig, *folders: str):
+    """An ingest meanwhile sees no more of these orphans than if their holders were down."""
+    labels = [label for folder in folders if (label := rig.etcd.get(keys.label(folder)))]
+    for label in labels:
+        rig.etcd.delete(label.key)
+    yield
+    for label in labels:
+        rig.etcd.put(label.key, label.value)
 
 
 def adopt(rig, folders: dict, dataset: str, order: str, **options):

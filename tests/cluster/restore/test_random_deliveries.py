@@ -14,8 +14,8 @@ from kestrel.errors import JobFailedError
 
 from tests.cluster.catalog.stored import earlier
 from tests.cluster.restore.test_across_a_restore import restore
-from tests.cluster.restore.test_before_the_adoption import orphans_of, out_of_sight
-from tests.cluster.restore.test_order_of_orphans import wait_for_labels
+from tests.cluster.restore.test_before_the_adoption import orphans_of
+from tests.cluster.restore.test_order_of_orphans import out_of_sight, wait_for_labels
 
 SEEDS = range(*map(int, os.environ.get("KESTREL_DELIVERY_SEEDS", "0..16").split("..")))
 #: By source, version and id. A true row is a source and an id, and a later version corrects it.

@@ -57,7 +57,14 @@ def check_job_id(etcd: Etcd, job: str) -> None:
 
 
 def check_dataset(etcd: Etcd, dataset: str) -> None:
-    """Raises if the dataset has an orphan that may have been acknowledged, or a `revived` batch. Call `check_job_id` first."""
+    """Raises if a job would lack an orphan, or have a `revived` batch. Call `check_job_id` first."""
+    check_orphans(etcd, dataset)
+    for _, question in revived(etcd, dataset):
+        raise ConflictError(question)
+
+
+def check_orphans(etcd: Etcd, dataset: str) -> None:
+    """Raises if the dataset has an orphan that may have been acknowledged."""
     start = catalog.batch_purpose(dataset) + "-"
     labels, shares = catalog.read(etcd, [Get(keys.label(start), True), Get(keys.ORPHANS + start, True)]).reads
     labelled = {label.key.removeprefix(keys.LABELS): label.value for label in labels}
@@ -75,8 +82,6 @@ def check_dataset(etcd: Etcd, dataset: str) -> None:
             f"a job would leave out the orphans of dataset {dataset} ({_few(left_out)}): "
             "`kestrel orphans adopt --all`"
         )
-    for _, question in revived(etcd, dataset):
-        raise ConflictError(question)
 
 
 def revived(etcd: Etcd, dataset: str | None = None) -> Iterator[tuple[str, str]]:
