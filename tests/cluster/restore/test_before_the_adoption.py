@@ -153,6 +153,8 @@ def test_files_are_not_called_lost_while_their_holders_are_down_or_yet_to_report
     rig.kill("node0"), rig.kill("node1")
     copy = "orphans", "copy", folder, tmp_path / "copy"
     assert rig.kestrel(*copy, check=False).returncode == 7
+    rig.kestrel("orphans", "write-off", "host0", "host1")
+    assert rig.kestrel(*copy[:-1], tmp_path / "rest", check=False).returncode == 10
     rig.cluster.up()
     rig.until(lambda: len(rig.etcd.list(keys.orphan(folder))) == 2)
     rig.etcd.delete(keys.orphan(folder), prefix=True)

@@ -25,7 +25,7 @@ from kestrel.cluster.catalog.manifest import Batch, DurableFile, Manifest, Resul
 from kestrel.cluster.catalog.records import ACTIVE
 from kestrel.cluster.catalog.stored_times import StoredTimes
 from kestrel.cluster.config import Config
-from kestrel.cluster.etcd import Clause, Delete, Entry, Etcd, Exists, Get, Modified, Put
+from kestrel.cluster.etcd import Absent, Clause, Delete, Entry, Etcd, Exists, Get, Modified, Put
 from kestrel.cluster.failures import explain, is_loss
 from kestrel.cluster.membership import NODES_ASKED_AT_ONCE
 from kestrel.cluster.restore import ordinals, twins
@@ -40,8 +40,7 @@ if TYPE_CHECKING:
     import pyarrow as pa
 
 _START_OR_RETIRE = (
-    "start every host, and try again; for one that is gone for good, `kestrel orphans write-off HOST`, "
-    "or `kestrel drain` it if it has been up since the restore"
+    "start every host, and try again; for one that is gone for good, `kestrel orphans write-off HOST`"
 )
 
 
@@ -438,12 +437,15 @@ def discard(etcd: Etcd, orphan: Orphan) -> None:
 
 
 def write_off(config: Config, etcd: Etcd, host: str) -> None:
-    """Lets jobs run without the orphans of a host that has not been up since the restore."""
+    """Lets jobs run without the orphans of a host that has not been up since the restore, or has died while there are any."""
     silent = [entry.key for entry in etcd.list(keys.UNHEARD) if entry.value == host]
     if not silent:  # A silent one may have been taken out of the configuration since.
         config.host(host)
     for key in silent:
         etcd.txn([Exists(key)], [Put(key, "")], idempotent=True)
+    nodes = membership.every_node(config, etcd) if folders(etcd) else {}
+    for node in (node for node, own in nodes.items() if own == host):
+        etcd.txn([Absent(membership.NODES + node)], [Put(keys.unheard(node), "")], idempotent=True)
 
 
 def copy(config: Config, etcd: Etcd, orphan: Orphan, out: Path) -> int:
