@@ -152,7 +152,7 @@ class _Night:
     def _require_no_orphans(self, catalog: etcd.Etcd) -> None:
         """After a restore no job could run, and the orphans' feeds would be ingested again."""
         completeness.check_job_id(catalog, self._settings.job_of(self._day))
-        completeness.check_dataset(catalog, self._settings.dataset)
+        completeness.check_orphans(catalog, self._settings.dataset)
 
     def _ingest(self) -> list[date]:
         added = []
