@@ -419,9 +419,9 @@ def _as_ingested(
         return points
     if len(report["batches"]) in (1, len(inputs)):
         return _numbered_as_batches(inputs, reading, report)
-    if len(matrices) == len(points) and len(first_ids) == len(report["batches"]) and not min(first_ids):
-        if {*first_ids} <= {piece.first_id for piece in matrices}:  # Each range begins where the last ended.
-            return points
+    has_ranges = len(matrices) == len(points) and len(first_ids) == len(report["batches"])
+    if has_ranges and not min(first_ids) and {*first_ids} <= {piece.first_id for piece in matrices}:
+        return points  # Each range begins where the last ended.
     raise InputError(
         f"the job numbered the rows of {len(report['batches'])} batches; give one file or folder for each"
     )
