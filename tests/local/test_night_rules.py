@@ -6,12 +6,15 @@ from datetime import date, datetime, timedelta
 from types import SimpleNamespace
 
 import kestrel
+import numpy as np
 import pytest
 from kestrel.errors import InputError
 from kestrel.nightly.clock import Clock
+from kestrel.nightly.hiding import neighbours_that_hide
+from kestrel.nightly.rings import Rows, in_order
 from kestrel.nightly.settings import Settings, parse_day
 from kestrel.nightly.sizes import Sizes
-from kestrel.nightly.views import Pick, in_turns, neighbours_that_hide, one_of_each_ring_first
+from kestrel.nightly.views import Pick, in_turns
 
 from tests.examples import DOCS
 
@@ -109,11 +112,11 @@ def test_the_views_take_turns_and_a_card_is_listed_once():
 
 
 def test_a_bot_of_many_cards_does_not_push_out_a_burst():
-    vouchers = {"a": "bq", "b": "b", "c": "q", "e": "e"}
-    for further_max, cards in (5, "aebc"), (1, "aeb"):
-        assert [
-            pick.card for pick in one_of_each_ring_first(picks("abce", "past"), vouchers, further_max)
-        ] == list(cards)
+    """The first six rows are a ring of six cards, and the last three are one card's."""
+    near = np.array([[1, 2], [0, 2], [1, 3], [2, 4], [3, 5], [3, 4], [7, 8], [6, 8], [6, 7]])
+    rows = Rows(np.arange(9), near, np.ones(9), near + 100, np.ones((9, 2)))
+    for top, places in (50, [0, 6, 1, 2, 3, 4, 5]), (10, [0, 6, 1]):
+        assert in_order(rows, np.array([0, 1, 2, 3, 4, 5, 6, 6, 6]), top).tolist() == places
 
 
 def test_a_row_hides_only_among_more_of_its_day_than_chance_gives():

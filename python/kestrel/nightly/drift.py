@@ -6,27 +6,16 @@ from collections.abc import Sequence
 import numpy as np
 
 from kestrel.cluster.storage.results import JobResult
-from kestrel.core.parallel import in_parallel
 from kestrel.core.text import short_number
-from kestrel.nightly.lookups import matrix
+from kestrel.nightly.lookups import even_sample, matrix
 
 #: The median of a day moves by a few percent, and doubling the past shortens it by under a fifth from four dimensions on.
 DRIFT_RATIO = 1.5
-#: Few enough rows that a node picks them out of a file, and enough for a median within about a percent.
-_SAMPLE_ROWS = 2000
 
 
 def median_distance(result: JobResult) -> float:
     """The median k-distance of a sample of the job's rows, or the largest float32 if it is beyond that."""
-    rows, step = result.rows, max(1, len(result) // _SAMPLE_ROWS)
-    ends = np.cumsum([0, *rows.part_sizes])
-
-    def read(part: int) -> np.ndarray:
-        positions = np.arange(-ends[part] % step, ends[part + 1] - ends[part], step)
-        lists = matrix(rows.rows_at(part, positions)["distances"]) if len(positions) else np.zeros((0, 0))
-        return np.asarray(lists.max(axis=1, initial=0))
-
-    distances = np.concatenate(list(in_parallel(read, range(rows.part_count), rows.parts_at_once)))
+    distances = matrix(even_sample(result.rows)["distances"]).max(axis=1, initial=0)
     return float(np.median(np.nan_to_num(distances.astype(np.float32)).astype(np.float64)))
 
 

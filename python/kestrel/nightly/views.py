@@ -6,30 +6,27 @@ neither can take over half of the list from the other, and an ordinary day costs
 """
 
 import itertools
-import math
-from collections import Counter
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Mapping, Sequence
+from functools import partial
 from typing import Any, NamedTuple
 
 import numpy as np
 import pyarrow as pa
+import pyarrow.compute as pc
 
 from kestrel.cluster.storage.results import JobResult
+from kestrel.core.result_format import wide_id_type
 from kestrel.core.text import texts
-from kestrel.nightly.lookups import aligned, kept_of, lists_of, matrix
+from kestrel.errors import InputError
+from kestrel.nightly import hiding, rings
+from kestrel.nightly.lookups import aligned, kept_of
+from kestrel.results.conditions import comparable
 from kestrel.results.ranking import unused_name
 from kestrel.results.reader import kept_names
 
 #: A value of the column `by`, as text.
 Card = str | None
 WINDOW, PAST, BOTH = "window", "past", "both"
-#: These bound the work on a large day: so many of the rows that lie farthest from the past are looked at, and for each
-#: place in the list, the farthest row of so many cards, in case a few cards have all of those.
-_ROWS_LOOKED_AT_MAX, _CARDS_PER_PLACE = 1 << 18, 10
-#: Of one card, so many rows that may hide have their neighbours looked up.
-_ROWS_PER_CARD = 3
-#: A ring is one finding. All rings' further cards together get this share of the list, so a bot costs the rest little.
-_FURTHER_CARDS_SHARE = 1 / 10
 
 
 class Pick(NamedTuple):
@@ -48,16 +45,61 @@ def choose(
     window: JobResult, past: JobResult | None, pattern: str, by: str, top: int, exclude: Mapping[str, Any]
 ) -> list[Pick]:
     """The first `top` cards of the day whose batches match `pattern`."""
-    found = window.outliers(top, batch=pattern, by=by, exclude=exclude)
-    names = "id", "score", unused_name("count", kept_names(window.report)), "reason"
-    columns = cards_in(found[by]), *(found[name].to_pylist() for name in names), [WINDOW] * len(found)
-    first = list(map(Pick._make, zip(*columns, strict=True)))
-    if past is None:
-        return first
-    hidden, vouchers = _hidden(window, past, _farthest(past, by, top, exclude), by)
-    return in_turns(
-        first, one_of_each_ring_first(hidden, vouchers, math.ceil(_FURTHER_CARDS_SHARE * top)), top
-    )
+    hidden = None if past is None else _Hidden(window, past, by, top)
+    # The jobs are without the cards that were frozen when they began, so at first none is left out here.
+    frozen: list[Any] = []
+    while True:
+        found = window.outliers(top, batch=pattern, by=by, exclude={by: frozen} if frozen else None)
+        names = "id", "score", unused_name("count", kept_names(window.report)), "reason"
+        columns = cards_in(found[by]), *(found[name].to_pylist() for name in names), [WINDOW] * len(found)
+        first = list(map(Pick._make, zip(*columns, strict=True)))
+        picks = in_turns(first, hidden.picks(frozen) if hidden else [], top)
+        if not (exclude and picks and (more := _frozen_among(window, pattern, by, picks, exclude))):
+            return picks
+        frozen += more
+
+
+def _frozen_among(
+    window: JobResult, pattern: str, by: str, picks: Sequence[Pick], exclude: Mapping[str, Any]
+) -> list[Any]:
+    """The values of those cards. Raises `InputError` if a frozen card has no rows, and resembles one of these."""
+    ids = [pick.id for pick in picks]
+    ask = partial(window.outliers, len(ids), where={"id": ids}, exclude=exclude)
+    try:
+        staying = ask(batch=pattern)
+    except InputError:  # It may have rows on another day, which takes longer to see.
+        staying = ask()
+    if not (gone := set(ids).difference(staying["id"].to_pylist())):
+        return []
+    return list(kept_of(window.rows, np.array(list(gone), wide_id_type(window.report)))[by])
+
+
+class _Hidden:
+    """The second view."""
+
+    def __init__(self, window: JobResult, past: JobResult, by: str, top: int) -> None:
+        self._top, self._rows = top, hiding.find(window, past, top)
+        ids = self._rows.ids
+        self._cards = aligned(kept_of(window.rows, ids, past.report["query_batches"]), ids)[by]
+
+    def picks(self, frozen: Sequence[pa.Scalar]) -> list[Pick]:
+        """Its cards in their order, but for the frozen ones."""
+        rows, cards = self._rows, self._cards
+        if frozen:
+            gone = set(cards_in(pa.chunked_array([pa.array(frozen, cards.type)])))
+            stays = np.array([card not in gone for card in cards_in(cards)], bool)
+            rows, cards = rows.take(stays), cards.filter(stays)
+        if not len(cards):
+            return []
+        numbered = pc.dictionary_encode(comparable(cards).combine_chunks(), null_encoding="encode")
+        counts = np.bincount(numbers := numbered.indices.to_numpy())
+        chosen = rings.in_order(rows, numbers, self._top)
+        return [
+            Pick(
+                card, int(rows.ids[at]), float(rows.distances[at, -1]), int(counts[numbers[at]]), "new", PAST
+            )
+            for at, card in zip(chosen, cards_in(cards.take(chosen)), strict=True)
+        ]
 
 
 def in_turns(first: Sequence[Pick], second: Sequence[Pick], top: int) -> list[Pick]:
@@ -72,88 +114,6 @@ def in_turns(first: Sequence[Pick], second: Sequence[Pick], top: int) -> list[Pi
         else:
             chosen[pick.card] = pick
     return list(chosen.values())
-
-
-def one_of_each_ring_first(
-    picks: Sequence[Pick], vouchers: Mapping[Card, Iterable[Card]], further_max: int
-) -> list[Pick]:
-    """Cards that vouch for each other are a ring, and every ring has one card listed before any has two.
-
-    So a bot with a thousand cards cannot push out a burst. At most `further_max` cards follow the first of each.
-    """
-    leaders: dict[Card, Card] = {}
-
-    def leader(card: Card) -> Card:
-        while (above := leaders.setdefault(card, card)) != card:
-            leaders[card] = leaders[above]
-            card = leaders[card]
-        return card
-
-    def turn(pick: Pick) -> int:
-        sizes[ring := leader(pick.card)] += 1
-        return sizes[ring]
-
-    for card, others in vouchers.items():
-        for other in others:
-            leaders[leader(other)] = leader(card)
-    sizes = Counter[Card]()
-    return sorted(picks, key=turn)[: len(sizes) + further_max]
-
-
-def neighbours_that_hide(k: int, day_rows: int, all_rows: int) -> int:
-    """A row hides if so many of its `k` neighbours are of its own day.
-
-    That is most of them, and so many that chance would give them to some row on under one night in twenty; or else all.
-    """
-    share, rows_by_chance = min(day_rows / all_rows, 1 - 1e-9), 0.0
-    for count in range(k, k // 2, -1):
-        ways = math.lgamma(k + 1) - math.lgamma(count + 1) - math.lgamma(k - count + 1)
-        rows_by_chance += day_rows * math.exp(
-            ways + count * math.log(share) + (k - count) * math.log1p(-share)
-        )
-        if rows_by_chance >= 1 / 20:
-            return min(k, count + 1)
-    return k // 2 + 1
-
-
-def _farthest(past: JobResult, by: str, top: int, exclude: Mapping[str, Any]) -> pa.Table:
-    """The rows that may hide something, farthest first. One that lies as near to the past as most do hides nothing."""
-    names, half = ["id", "score", "neighbors", by], (len(past) + 1) // 2
-    rows = past.outliers(min(half, _ROWS_LOOKED_AT_MAX), exclude=exclude).select(names)
-    if half <= _ROWS_LOOKED_AT_MAX:
-        return rows
-    more = past.outliers(_CARDS_PER_PLACE * top, by=by, exclude=exclude).select(names)
-    return pa.concat_tables(
-        [rows, more.filter(~np.isin(more["id"], rows["id"]))], promote_options="permissive"
-    )
-
-
-def _hidden(
-    window: JobResult, past: JobResult, far: pa.Table, by: str
-) -> tuple[list[Pick], dict[Card, set[Card]]]:
-    """Each card that has a row of `far` which hides, with its first; and unless it mostly vouches for itself, who else does."""
-    lists = lists_of(window.rows, far["id"].to_numpy())
-    far, near = far.filter(lists["id"].is_valid()), matrix(lists["neighbors"].drop_null())
-    least = neighbours_that_hide(near.shape[1], len(past), len(window))
-    # Only a neighbour that is not in the row's list from the past can be of its day, which spares most look-ups.
-    joined = np.sort(np.hstack([near.astype(np.uint64), matrix(far["neighbors"]).astype(np.uint64)]), axis=1)
-    may_hide = np.flatnonzero(near.shape[1] - (joined[:, 1:] == joined[:, :-1]).sum(axis=1) >= least)
-    counts, suspects = Counter[Card](), []
-    for row, card in zip(may_hide, cards_in(far[by].take(may_hide)), strict=True):
-        counts[card] += 1
-        suspects += [(row, card)] * (counts[card] <= _ROWS_PER_CARD)
-    near = near[[row for row, _ in suspects]]
-    own_day = aligned(kept_of(past.rows, near, past.report["query_batches"]), near.ravel())
-    is_own, owners = np.asarray(own_day["id"].is_valid()).reshape(near.shape), cards_in(own_day[by])
-    picks, vouchers = [], dict[Card, set[Card]]()
-    for at, (row, card) in enumerate(suspects):
-        if card not in vouchers and is_own[at].sum() >= least:
-            cards = [owners[at * near.shape[1] + rank] for rank in np.flatnonzero(is_own[at])]
-            vouchers[card] = set() if 2 * cards.count(card) >= len(cards) else set(cards)
-            picks.append(
-                Pick(card, far["id"][row].as_py(), far["score"][row].as_py(), counts[card], "new", PAST)
-            )
-    return picks, vouchers
 
 
 def cards_in(column: pa.ChunkedArray) -> list[Card]:

@@ -119,7 +119,6 @@ def test_a_hosts_own_slice_is_taken_once_and_a_frozen_card_may_resemble_another(
     )
     (rig.folder / "frozen.csv").write_text("Tok0128\n")
     assert night(rig) == InputError.exit_code
-    rig.client.delete(days_ago(0))
     (rig.folder / "frozen.csv").write_text("tok0128\n")
     assert night(rig) == 0 and len(rig.client.batches("cards")) == 1
     assert {row["card_id"] for row in rows_of(rig, f"{days_ago(0)}.csv")} == set(cards) - {"tok0128"}

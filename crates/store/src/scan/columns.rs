@@ -15,7 +15,7 @@ use parquet::errors::{ParquetError, Result};
 use parquet::file::properties::{EnabledStatistics, WriterProperties};
 use parquet::file::reader::{FileReader, SerializedFileReader};
 use parquet::file::writer::{SerializedColumnWriter, SerializedFileWriter};
-use parquet::schema::types::SchemaDescriptor;
+use parquet::schema::types::{ColumnDescriptor, SchemaDescriptor};
 use twox_hash::XxHash3_64;
 
 use super::{Key, LooseHasher};
@@ -83,6 +83,32 @@ impl Table {
             floats.push(value)
         })?;
         Ok(floats)
+    }
+
+    /// Calls `visit` with each row's list, in a column whose lists have one length and no nulls. Empty ones are left out.
+    pub fn lists<T: DataType>(&self, name: &str, mut visit: impl FnMut(&[T::T])) -> Result<()> {
+        let is_it = |leaf: &Arc<ColumnDescriptor>| {
+            leaf.path().parts()[0] == name && leaf.physical_type() == T::get_physical_type()
+        };
+        let absent = || ParquetError::General("there is no such column of lists".into());
+        let leaf = self.schema().columns().iter().position(is_it).ok_or_else(absent)?;
+        let (mut definitions, mut repetitions, mut values) = (Vec::new(), Vec::new(), Vec::new());
+        for group in 0..self.0.num_row_groups() {
+            let mut reader =
+                get_typed_column_reader::<T>(self.0.get_row_group(group)?.get_column_reader(leaf)?);
+            while let (rows @ 1.., ..) = reader.read_records(
+                BATCH_ROWS,
+                Some(&mut definitions),
+                Some(&mut repetitions),
+                &mut values,
+            )? {
+                values.chunks_exact((values.len() / rows).max(1)).for_each(&mut visit);
+                definitions.clear();
+                repetitions.clear();
+                values.clear();
+            }
+        }
+        Ok(())
     }
 
     /// Calls `visit` with the position and the value of each row that is not null.

@@ -5,6 +5,7 @@
 mod columns;
 mod loose;
 mod nearest;
+mod spread;
 
 use base64::prelude::{BASE64_STANDARD, Engine};
 use bytemuck::{Pod, cast_slice, pod_collect_to_vec};
@@ -82,6 +83,8 @@ pub enum Scan {
     Nearest(Nearest),
     /// The positions of a shard's points that lie in any of these.
     Within(Balls),
+    /// The positions of so many of a result's rows whose k-distance is at least so much, with some of every tight cluster.
+    Spread(usize, f32),
 }
 
 /// Which rows to pick.
@@ -147,6 +150,9 @@ fn answer(scan: &Scan, wanted: &FxHashSet<u64>, blob: &BlobCursor) -> ParquetRes
         Scan::Nearest(_) => unreachable!("it spans the files"),
         Scan::Footer => return Ok(Some(vec![footer(blob)?])),
         Scan::Within(balls) => return Ok(Some(vec![Packed::of(&balls.positions_in(blob)?)])),
+        &Scan::Spread(count, least) => {
+            return Ok(Some(vec![Packed::of(&spread::positions_in(&table, count, least)?)]));
+        }
         &Scan::Numbers(ref key, bucket, buckets) => {
             let mut numbers = Vec::new();
             let has_numbers = table.numbers(key, |_, number| {

@@ -78,6 +78,12 @@ class StoredRows(RowReader):
             return None if answer is None else Scores.none()
         return Scores(np.frombuffer(answer[0], np.uint32).astype(np.intp), *scores_of(table_in(answer[1])))
 
+    def spread(self, part: int, count: int, least: float) -> np.ndarray:
+        """The positions of `count` rows whose k-distance is at least `least`, with some of every tight cluster."""
+        question = {"spread": [count, least]}
+        (positions,) = scan_one(self._folder.client, Held.of(self._folder, self._files[part]), question)
+        return np.frombuffer(positions, np.uint32).astype(np.intp)
+
     def members_in(self, part: int) -> np.ndarray | None:
         """The runs of members that the footer of the part's sidecar lists."""
         return member_runs(self._footer(part))
