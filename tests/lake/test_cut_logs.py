@@ -102,6 +102,28 @@ def test_a_cut_manifest_list_is_refused_though_its_parent_has_expired_or_is_cut_
     assert_refused(path, f"{file.name} is cut short")
 
 
+@pytest.mark.parametrize("appends", [1, 3])
+def test_a_list_that_was_built_on_a_cut_one_is_refused(tmp_path, appends):
+    table = iceberg_table(tmp_path, rows(0, 1).schema)
+    for number in range(2 + appends):
+        table.append(rows(10 * number, 10 * number + 10))
+        if number == 1:
+            rewrite(table, path := table.current_snapshot().manifest_list)
+            whole = (file := Path(store.locate(path))).read_bytes()
+            file.write_bytes(whole[: whole.rindex(whole[-16:], 0, -16) + 16])
+            manifest.clear_manifest_cache()
+    assert_refused(table.metadata_location, "built on one that is, and lacks 1")
+
+
+def test_a_table_is_read_though_its_last_append_wrote_too_high_a_total(tmp_path):
+    (table := iceberg_table(tmp_path, rows(0, 1).schema)).append(rows(0, 100))
+    table.append(rows(100, 200))
+    about = json.loads((path := Path(store.locate(table.metadata_location))).read_text())
+    about["snapshots"][-1]["summary"]["total-data-files"] = "3"
+    path.write_text(json.dumps(about))
+    assert_reads(path, range(200))
+
+
 def test_a_manifest_without_counts_is_held_to_its_length(tmp_path):
     """Format 1 makes the counts optional."""
     (table := table_with(tmp_path, {"format-version": "1"})).append(rows(0, 100))

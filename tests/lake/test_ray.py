@@ -305,6 +305,26 @@ def test_an_input_that_changes_under_its_size_etag_and_time_fails_the_job(sandbo
     assert finish(job, check=False).returncode == errors.InputError.exit_code and not sandbox.s3.names(out)
 
 
+def test_kept_values_that_were_changed_only_while_they_were_read_fail_the_job(sandbox):
+    def put(amounts: list[int]) -> None:
+        path.write_bytes(two_payments([1, 2], amounts))
+        os.utime(path, (0, 0))
+
+    sandbox.s3.bucket().put_object(Key="undone/a.parquet", Body=two_payments([1, 2], [5, 6]))
+    os.utime(path := sandbox.s3.folder / "lake/undone/a.parquet", (0, 0))
+    sandbox.hold("knn.before_kept")
+    sandbox.hold("upload.before")
+    out = "s3://lake/of-undone"
+    job = sandbox.popen("knn", "s3://lake/undone", out, *ON_RAY, "--workers", 1, "--keep", "amount")
+    held = sandbox.wait_until_held("knn.before_kept")
+    put([6, 5])
+    held.unlink()
+    sandbox.wait_until_held("upload.before")
+    put([5, 6])
+    sandbox.release()
+    assert finish(job, check=False).returncode == errors.InputError.exit_code and not sandbox.s3.names(out)
+
+
 def test_a_rerun_takes_the_result_of_an_earlier_release_only_if_it_finds_the_same_answer(sandbox):
     bucket, job = sandbox.s3.bucket(), ("s3://lake/upgraded", out := "s3://lake/of-upgraded")
     bucket.put_object(Key="upgraded/a.parquet", Body=two_payments([1, 2], [5, 6]))

@@ -219,9 +219,9 @@ def test_a_result_with_a_repeated_key_fails_verification(tmp_path, capsys):
     assert "the key '7' appears twice" in capsys.readouterr().err
 
 
-def test_keys_are_compared_on_disk_and_nulls_are_no_repeats(monkeypatch):
+def test_keys_are_compared_on_disk(monkeypatch):
     monkeypatch.setattr("kestrel.io.keys.HASHES_AT_ONCE", 500)
-    names = [None, "", None, *map(str, range(ROWS - 3))]
+    names = [" ", "", *map(str, range(ROWS - 2))]
     table = transactions().select(["vector"]).append_column("id", pa.array(names).dictionary_encode())
     assert kestrel.knn(table).kept["key"].to_pylist() == names
     for row in range(1, ROWS, 499):

@@ -28,6 +28,11 @@ _CARD_AS_FLOAT = r"^[1-8]\d{15}\.0$"
 _AMBIGUOUS = r"^[-+]?[1-9]\d{0,2}[.,]\d{3}$"
 #: What programs write for a boolean. As a feature it is 1 or 0.
 _FLAGS = {"(?i)^true$": "1", "(?i)^false$": "0"}
+#: What stands for an amount that is absent, and for such an id.
+_NO_AMOUNT = f"{csv_text.MISSING}|^nan$"
+_NO_ID = f"{_NO_AMOUNT}|^(none|nil|<na>|undefined|unknown|missing|[-.?]+)$"
+#: How a spreadsheet shortens a whole number of 12 to 19 digits, and R one of 16.
+_SHORTENED_CARD = r"^\d([.,]\d+)?(E\+1[1-8]|e\+15)$"
 _TOTAL = re.compile(r"(grand |sub[- ]?)?(total|sum)s?:?", re.IGNORECASE)
 
 
@@ -97,6 +102,10 @@ class CsvFile:
                     f"{self._path}: line {self._lines[row]} has {cell} under {name!r}, "
                     "which a program has rounded; export it again, with that column as text"
                 )
+
+    def may_hold_cards(self, name: str) -> bool:
+        """Whether a column has only whole numbers, of which some may be shortened as a card would be."""
+        return _all_match(self._cells[name], rf"{_NO_ID}|^\d+$|(?-i:{_SHORTENED_CARD})")
 
     def batches(self, vectors: Sequence[str], others: pa.Schema) -> Iterator[list[pa.Array]]:
         """The columns of `vectors` as float32 or lists of it, and then the `others` in their types."""
@@ -214,7 +223,13 @@ def lossless_type(numbers: list[pa.Array], holds_ids: bool, holds_amounts: bool)
     cells = pa.chunked_array(numbers, pa.string())
     if holds_amounts:
         # Java writes 1.0E7, which elsewhere may be a code.
-        cells = pc.replace_substring_regex(_without_gaps(cells), r"(\.\d+[eE])(\d)", r"\1+\2")
+        cells = pc.replace_substring_regex(_without_gaps(cells, _NO_AMOUNT), r"(\.\d+[eE])(\d)", r"\1+\2")
+    if (
+        holds_ids
+        and (ids := _without_gaps(cells, _NO_ID)).null_count < len(ids)
+        and _all_match(ids, _INTEGER)
+    ):
+        cells = ids  # Among words, NA is a key like any other.
     if cells.null_count == len(cells):
         return pa.int64() if holds_ids else pa.null()
     if _all_match(cells, _INTEGER):
@@ -233,14 +248,14 @@ def lossless_type(numbers: list[pa.Array], holds_ids: bool, holds_amounts: bool)
     return pa.float64() if is_exact else pa.string()
 
 
-def _without_gaps(cells: pa.Array | pa.ChunkedArray) -> pa.Array | pa.ChunkedArray:
-    return pc.if_else(pc.match_substring_regex(cells, f"{csv_text.MISSING}|^nan$"), None, cells)
+def _without_gaps(cells: pa.Array | pa.ChunkedArray, gap: str) -> pa.Array | pa.ChunkedArray:
+    return pc.if_else(pc.match_substring_regex(cells, gap), None, cells)
 
 
 def _as_kept(cells: pa.Array, kind: pa.DataType) -> pa.Array:
     if kind == pa.null():
         return pa.nulls(len(cells))
-    return cells if kind == pa.string() else _without_gaps(cells).cast(kind)
+    return cells if kind == pa.string() else _without_gaps(cells, _NO_ID).cast(kind)
 
 
 def _is_float(value: Decimal, may_be_padded: bool) -> bool:

@@ -12,6 +12,7 @@ import pyarrow.compute as pc
 
 from kestrel.core.scratch_folder import ScratchFolder
 from kestrel.errors import InputError
+from kestrel.io.columns import fold
 
 #: What programs write for a number that is absent.
 MISSING = r"(?i)^(#?n/?a|null|\\N)$"
@@ -26,6 +27,8 @@ _GAP = re.compile(r"\W+|none|nil|nat|unknown|missing|undefined|<na>|[-+]?infinit
 #: The names are looked for in so many lines.
 _HEAD_LINES = 100
 _BLOCK_BYTES = 2 << 20
+#: Each column of a block costs some calls, so the blocks of a wide file are larger.
+_COLUMN_BYTES_MIN = 2 << 10
 _CELL_BYTES_MAX = 16 << 20
 #: Two stray quotes make one valid cell of the rows between them. For each set of columns in which such a row would
 #: have values, this has the first and the last line of a record that may hide one.
@@ -43,8 +46,11 @@ def split(path: str, lines: Iterator[str]) -> tuple[str, pa.Table, pa.ChunkedArr
     hidden: HiddenRows = {}
     records = _records(path, itertools.chain(head[skipped:], lines), separator, skipped, hidden)
     names = [name.strip() for name in next(records, (0, []))[1]]
-    if all(_VALUE.match(name) for name in names if name):
+    is_pandas_matrix = len(names) > 1 and names == ["", *map(str, range(len(names) - 1))]
+    if all(_VALUE.match(name) for name in names if name) and not is_pandas_matrix:
         raise InputError(f"{path} has no names in its first line; begin it with a name for each column")
+
+    folded, block_bytes = list(map(fold, names)), max(_BLOCK_BYTES, _COLUMN_BYTES_MIN * len(names))
 
     def blocks() -> Iterator[tuple[list[int], list[str]]]:
         numbers, cells, size = [], [], 0
@@ -54,11 +60,17 @@ def split(path: str, lines: Iterator[str]) -> tuple[str, pa.Table, pa.ChunkedArr
                     f"{path}: line {number} has {len(row)} cells, but line {skipped + 1} has {len(names)} names; "
                     f"remove any titles and notes, and put quotes around values that hold {separator!r}"
                 )
+            # Names that are numbers would pass for a point.
+            if row and fold(row[-1]) == folded[-1] and list(map(fold, row)) == folded:
+                raise InputError(
+                    f"{path}: line {number} has the names again, as if several files were joined; "
+                    "give each as a file of its own, or remove that line"
+                )
             # Under a single name, a blank line is also how a missing value is written.
             if len(row) > 1 or len(names) == 1:
                 numbers.append(number)
                 cells += row if len(row) == len(names) else [""] * len(names)
-                if (size := size + len("".join(row)) + len(names)) >= _BLOCK_BYTES:
+                if (size := size + len("".join(row)) + len(names)) >= block_bytes:
                     yield numbers, cells
                     numbers, cells, size = [], [], 0
         yield numbers, cells

@@ -17,8 +17,12 @@ Column = TypeVar("Column", pa.Array, pa.ChunkedArray)
 _UNITS = ("s", "ms", "us")
 #: No integer has more digits.
 _WHOLE_DIGITS = 20
+#: Of a decimal of 128 bits, which is the widest that other programs read.
+_DIGITS_MAX = 38
 #: What a column of integers may grow into. A float64 would not hold every integer that it may have had.
-_WITH_FRACTIONS = [pa.decimal128(_WHOLE_DIGITS + scale, scale) for scale in range(2, 39 - _WHOLE_DIGITS)]
+_WITH_FRACTIONS = [
+    pa.decimal128(_WHOLE_DIGITS + scale, scale) for scale in range(2, _DIGITS_MAX + 1 - _WHOLE_DIGITS)
+]
 
 
 def parse_type(name: str) -> pa.DataType | None:
@@ -101,7 +105,10 @@ def finer_times(types: Mapping[str, str], earlier: Mapping[str, str]) -> dict[st
 def with_fractions(
     types: Mapping[str, str], schema: pa.Schema, pieces: Callable[[], Iterable[pa.Table]]
 ) -> dict[str, str]:
-    """A dataset's `types`, with as many decimal places as a batch needs in columns that began as integers."""
+    """A dataset's `types`, with as many decimal places as a batch needs in columns that began as integers.
+
+    Any other column of exact numbers that cannot hold the batch's values gets a type that holds both, if one does.
+    """
     grown = dict(types)
     for field in schema:
         known = parse_type(name := types.get(field.name, ""))
@@ -116,11 +123,36 @@ def with_fractions(
             for column in (piece[field.name] for piece in pieces()):
                 while kinds and exact_cast(column, kinds[0]) is None:
                     del kinds[0]
-                wide = column.cast(pa.float64()) if pa.types.is_floating(field.type) else column
+                wide = column.cast(pa.float64()) if pa.types.is_floating(field.type) else computable(column)
                 has_fractions = has_fractions or not _are_same(pc.trunc(wide), wide)
             if kinds and has_fractions:
                 grown[field.name] = str(kinds[0])
+        elif (third := known and _third_type(known, field.type)) and any(
+            exact_cast(piece[field.name], known) is None for piece in pieces()
+        ):
+            grown[field.name] = str(third)
     return grown
+
+
+def _third_type(one: pa.DataType, other: pa.DataType) -> pa.DataType | None:
+    """The narrowest that holds two types of integers, or two of decimals, unless one of them holds the other."""
+    both, candidates = (one, other), []
+    if one == other or holds(str(one), str(other)) or holds(str(other), str(one)):
+        return None
+    if all(map(pa.types.is_integer, both)):
+        candidates = [pa.int16(), pa.int32(), pa.int64()]
+    elif all(map(pa.types.is_decimal, both)):
+        scale = max(kind.scale for kind in both)
+        digits = scale + max(kind.precision - kind.scale for kind in both)
+        candidates = [pa.decimal128(digits, scale)] if digits <= _DIGITS_MAX else []
+    return next((wide for wide in candidates if all(holds(str(wide), str(kind)) for kind in both)), None)
+
+
+def computable(column: Column) -> Column:
+    """The same values. Arrow has few kernels for decimals of 32 and 64 bits, so those get 128."""
+    if pa.types.is_decimal(kind := column.type) and kind.bit_width < 128:
+        return column.cast(pa.decimal128(kind.precision, kind.scale))
+    return column
 
 
 def without_fractions(

@@ -116,6 +116,15 @@ def refuse_masked(values: Any, what: str) -> None:
         raise InputError(f"row {rows[0]} has a masked {what}; drop the row or fill it in")
 
 
+def are_uint64(values: Any) -> bool:
+    """Whether these are integers that uint64 holds, or None, and some need it."""
+    if not _is_collection(values):
+        return False
+    numbers = [value for value in values if value is not None]
+    is_whole = all(isinstance(value, int | np.integer) and not isinstance(value, bool) for value in numbers)
+    return is_whole and min(map(int, numbers), default=-1) >= 0 and 2**63 <= max(map(int, numbers)) < 2**64
+
+
 def _is_collection(source: Any) -> bool:
     return hasattr(source, "__len__") and (hasattr(source, "__iter__") or hasattr(source, "__getitem__"))
 
@@ -180,9 +189,13 @@ def _column(name: Any, values: Any) -> "pa.Array | pa.ChunkedArray":
             return pa.array(values.tolist(), from_pandas=True)
         if is_pandas and str(dtype).startswith("Sparse"):
             values = values.sparse.to_dense()
-        column = pa.array(
-            values.astype("string") if str(dtype).startswith("period") else values, from_pandas=is_pandas
-        )
+        values = values.astype("string") if str(dtype).startswith("period") else values
+        try:
+            column = pa.array(values, from_pandas=is_pandas)
+        except OverflowError:  # Arrow takes all of Python's integers for int64.
+            if not are_uint64(values):
+                raise
+            column = pa.array(values, pa.uint64())
         # Arrow gives mixed values the type of the first, so a time after a date would lose its hour.
         # Times with and without a zone are mixed too.
         kinds = (

@@ -225,6 +225,8 @@ def _typed_ids(ids, rows: int) -> tuple[np.ndarray, str]:
     if hasattr(ids, "is_null") and np.any(nulls := np.asarray(ids.is_null())):
         raise InputError(f"row {_first(nulls)} has a null id; drop the row or give it an id")
     given, ids = ids, np.asarray(ids)
+    if ids.dtype.kind == "f" and not hasattr(given, "dtype") and frames.are_uint64(given):
+        ids = np.array(given, np.uint64)  # NumPy makes floats of integers on both sides of 2^63.
     if ids.dtype.kind not in "iu" or ids.shape != (rows,):
         raise InputError(f"the ids are {ids.dtype} of shape {ids.shape}; give {rows} integers, as uint64")
     frames.refuse_masked(given, "id")

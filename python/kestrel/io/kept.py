@@ -5,6 +5,7 @@ join the pieces to a result's rows by id.
 """
 
 import base64
+import collections
 import contextlib
 import io
 from collections.abc import Callable, Iterable, Iterator, Sequence
@@ -144,8 +145,8 @@ class KeptColumns:
         def read_keys() -> Iterator[tuple[str, pa.Array]]:
             return (("the input", chunk) for piece in read() for chunk in piece.column(1).chunks)
 
-        if has_key and (repeat := keys.find_repeat(read_keys, len(table))):
-            raise InputError(f"{repeat}; {keys.REMEDY}")
+        if has_key:
+            _require_distinct(read_keys, len(table), id_column)
         return cls(schema, next(iter(names)) if has_key else None, read)
 
     def pieces(self, size: int = PIECE_BYTES) -> Iterator[pa.Table]:
@@ -154,14 +155,29 @@ class KeptColumns:
 
 
 def refuse_repeated_keys(files: Sequence[PinnedFile], id_column: str, count: int) -> None:
-    """Raises `InputError` if two of the `count` rows in these Parquet files have one key."""
+    """Raises `InputError` if two of the `count` rows in these Parquet files have one key, or one has none."""
 
     def read() -> Iterator[tuple[str, pa.Array]]:
         for file in files:
             live = ParquetRows(file)
             yield from ((file.object.url, run[0]) for run in live.batches([id_column], 0, live.rows))
 
-    if repeat := keys.find_repeat(read, count):
+    _require_distinct(read, count, id_column)
+
+
+def _require_distinct(read: Callable[[], Iterator[tuple[str, pa.Array]]], count: int, name: str) -> None:
+    def whole() -> Iterator[tuple[str, pa.Array]]:
+        starts = collections.Counter[str]()
+        for owner, run in read():
+            if (run := keys.plain(run)).null_count:
+                raise InputError(
+                    f"{owner}: row {starts[owner] + pc.index(run.is_null(), True).as_py()} has no {name}; "
+                    "give every row its key, or leave such rows out, as `ingest --reject-to` does"
+                )
+            starts[owner] += len(run)
+            yield owner, run
+
+    if repeat := keys.find_repeat(whole, count):
         raise InputError(f"{repeat}; {keys.REMEDY}")
 
 

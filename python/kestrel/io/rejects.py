@@ -64,8 +64,10 @@ class _File:
             )
         rows.require(own[1:], "vector", own)
         rows.require_kept(list(keep))
-        unrounded = [name for name in rows.schema.names if name.endswith(UNROUNDED)]
-        self.names = list(dict.fromkeys([*own, *keep, *unrounded]))
+        # The good rows are written under the names that were asked for, so their unrounded values must be too.
+        asked = [*own, *keep]
+        unrounded = [name + UNROUNDED for name in asked if rows.spelling(name) + UNROUNDED in rows.types]
+        self.names = list(dict.fromkeys([*asked, *unrounded]))
         for batch in rows.batches(own, 0, count):
             some = slice(start, start := start + len(batch))
             try:

@@ -206,12 +206,16 @@ class PinnedInput:
         digest.update(b"respelt ids" * self._has_respelt_ids)
         return digest.hexdigest()
 
-    def kept(self, keep: Sequence[str]) -> KeptColumns | None:
-        """Its key and the columns to `keep`, which are read from the same versions as the vectors."""
+    def kept(self, keep: Sequence[str], log: store.ReadLog | None = None) -> KeptColumns | None:
+        """Its key and the columns to `keep`, which are read from the same versions as the vectors.
+
+        `log` is told of the reads that no hash of blocks checks.
+        """
         if not self._has_key and not keeps_any(keep, self._columns[0]):
             return None
         ids = self._columns[0], self.is_numbered, self._has_key
-        return KeptColumns.of_pinned(self.files, self._file_edges[:-1], *ids, keep)
+        files = [file._replace(log=log) if file.blocks is None else file for file in self.files]
+        return KeptColumns.of_pinned(files, self._file_edges[:-1], *ids, keep)
 
     def kept_digests(self, keep: Sequence[str]) -> list[str]:
         """For each file whose bytes are not in the fingerprint, a digest of its key and its columns to `keep`."""
@@ -242,10 +246,10 @@ class PinnedInput:
             points = inputs.from_memory(np.concatenate(matrices), np.concatenate(ids), **self._options)
             return points.shard(0, points.rows)
 
-    def require_unchanged(self) -> None:
-        """Raises `InputError` if a file has changed since it was pinned, or a folder has gained one."""
+    def require_unchanged(self, output: str | None = None) -> None:
+        """Raises `InputError` if a file has changed since it was pinned, or a path has gained one outside `output`."""
         for path in self._paths:
-            path.require_unchanged()
+            path.require_unchanged(output)
         self.contents.require_unchanged()
 
     def _slices(self, shard: int) -> list[_Slice]:

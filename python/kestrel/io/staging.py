@@ -41,7 +41,9 @@ def staged_folder(out: str | os.PathLike) -> Iterator[Path]:
     try:
         yield from _stage_for_bucket(place) if store.is_url(place) else _stage_beside(Path(place))
     except OSError as error:
-        if error.errno not in (errno.ENOSPC, errno.EDQUOT):
+        # The engine's errors have their number only in their text.
+        worded = re.search(r"\(os error (\d+)\)$", str(error))
+        if (int(worded[1]) if worded else error.errno) not in (errno.ENOSPC, errno.EDQUOT):
             raise
         raise StorageError(f"{out}: the disk is full; free some space, or write elsewhere") from error
 

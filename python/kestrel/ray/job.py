@@ -68,7 +68,8 @@ def run_job(
         PinnedInput(paths, reading), PinnedInput(queries, reading) if queries else None, options
     )
     # The rows of a result are the queries', if there are any, and so are its kept columns.
-    kept, output = source.inputs[-1].kept(keep), Output(destination)
+    kept_reads = store.ReadLog()
+    kept, output = source.inputs[-1].kept(keep, kept_reads), Output(destination)
     for each in source.inputs:
         if each.is_numbered:
             observe({"note": remark_on_numbering(kept if each is source.inputs[-1] else None)})
@@ -124,8 +125,10 @@ def run_job(
             source.record(shard, digest)
         if read_kept_digests() != kept_digests:
             raise InputError("the input's kept columns were changed while they were in use; start again")
+        # Those digests would miss a change that was there only while the values were read.
+        kept_reads.require_unchanged()
         for each in source.inputs:
-            each.require_unchanged()
+            each.require_unchanged(destination)
         return finished
 
     def confirmed(earlier: Standing) -> dict:

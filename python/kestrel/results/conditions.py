@@ -16,7 +16,7 @@ import pyarrow.compute as pc
 from kestrel.core.result_format import wide_id_type
 from kestrel.core.text import from_cell, texts, with_stray_bytes
 from kestrel.errors import InputError
-from kestrel.io.drift import may_be_rounded, parse_type
+from kestrel.io.drift import computable, exact_cast, may_be_rounded, parse_type
 from kestrel.io.keys import hashes
 from kestrel.io.value_list import Cell, is_like_a_file, quoted
 from kestrel.results.clock_times import is_clock_time, parse_clock_time
@@ -294,7 +294,7 @@ def value_set(column: pa.ChunkedArray, values: list[Any]) -> pa.Array:
         if is_parsed and (isinstance(value, str) or type(value) is int):
             by_type[_TEXT].append(str(value))
         else:
-            scalar = _scalar(value, column.type)
+            _require_same_meaning(scalar := _scalar(value, column.type), plain.type)
             by_type.setdefault(scalar.type, []).append(scalar)
     arrays = (pa.array(own, kind).cast(plain.type) for kind, own in by_type.items() if own)
     wanted = pa.chunked_array(list(arrays), plain.type)
@@ -302,6 +302,19 @@ def value_set(column: pa.ChunkedArray, values: list[Any]) -> pa.Array:
         raw = [with_stray_bytes(value) for value in values if isinstance(value, str) and "\\" in value]
         wanted = pa.chunked_array([*wanted.chunks, pa.array(raw, pa.binary()).view(pa.string())])
     return comparable(wanted).combine_chunks()
+
+
+def _require_same_meaning(value: pa.Scalar, kind: pa.DataType) -> None:
+    """Raises `ValueError` where Arrow's cast would guess: a zone for a time, a time's spelling, or a time's day."""
+    is_time = pa.types.is_timestamp(value.type)
+    if not value.is_valid or not (is_time or pa.types.is_date(value.type)):
+        return
+    if pa.types.is_timestamp(kind):
+        is_same = bool(getattr(value.type, "tz", None)) == bool(kind.tz)
+    else:
+        is_same = not is_time or exact_cast(pa.repeat(value, 1), kind) is not None
+    if not is_same:
+        raise ValueError(value)
 
 
 def _without_zeros(value: Any) -> Any:
@@ -330,6 +343,8 @@ def _scalar(value: Any, kind: pa.DataType) -> pa.Scalar:
         if may_be_rounded(value):
             raise ValueError(value)
         value = str(int(value))
+    if isinstance(value, float | np.floating) and pa.types.is_decimal(kind) and np.isfinite(value):
+        value = str(value)  # Arrow would round a float to the column's scale.
     if isinstance(value, uuid.UUID) and kind == pa.string():
         value = str(value)
     if value is None:
@@ -378,8 +393,7 @@ def comparable(column: pa.ChunkedArray) -> pa.ChunkedArray:
     """Arrow compares floats and `bool8` by their bits, but there are two zeros, many NaNs and many truths."""
     if column.type == pa.bool8():
         return column.cast(pa.int8()).cast(pa.bool_())
-    if column.type == pa.float16():
-        column = column.cast(pa.float32())
+    column = column.cast(pa.float32()) if column.type == pa.float16() else computable(column)
     if column.type in (pa.float32(), pa.float64()):
         nan, zero = (pa.scalar(value, column.type) for value in (np.nan, 0.0))
         return pc.if_else(pc.is_nan(column), nan, pc.add(column, zero))

@@ -12,7 +12,7 @@ import pyarrow as pa
 from kestrel.core.text import texts
 from kestrel.errors import InputError
 from kestrel.io.value_list import quoted
-from kestrel.results.conditions import Condition, Filter, comparable, spellings
+from kestrel.results.conditions import Condition, Filter, as_text, comparable, spellings
 from kestrel.results.reader import Rankable, with_typed_ids
 from kestrel.results.resemblance import REMEDY, first_true, forms, is_regrouped, near_misses, parts_of
 
@@ -78,8 +78,10 @@ def refuse_misspelt(
     `listed` are the values of the points that were found, which need no look.
     """
     name, shown = wanted.column, set(texts(listed))
-    values = [each for each in wanted.values if isinstance(each, str) and shown.isdisjoint(spellings([each]))]
-    if listed.type not in (pa.string(), pa.large_string()) or not (values := list(filter(None, values))):
+    if listed.type not in (pa.string(), pa.large_string()):
+        return
+    written = (as_text(each) for each in wanted.values if each is not None)
+    if not (values := [each for each in written if each and shown.isdisjoint(spellings([each]))]):
         return
     exact = set(texts(held(result, name, values, batches)))
     absent = {

@@ -8,7 +8,7 @@ import pyarrow as pa
 
 from kestrel.core.floats import with_default_floats
 from kestrel.core.parallel import in_parallel
-from kestrel.errors import UnavailableError
+from kestrel.errors import NotFoundError, UnavailableError
 from kestrel.results import ranking
 from kestrel.results.reader import scores_of
 
@@ -89,12 +89,17 @@ class Neighbors:
         """
         from scipy.sparse import csr_array
 
+        if self.point_ids is None and self.report.get("queries"):
+            raise NotFoundError(
+                "a batch that the queries were searched in has been dropped, so the matrix's columns are not known; "
+                "use `neighbors`, which holds ids"
+            )
         point_ids = self.ids if self.point_ids is None else self.point_ids
         added = int(self.point_ids is None and not self.includes_self)
         count, width = len(self.ids), self.neighbors.shape[1] + added
         index_type = np.int32 if max(count * width, len(point_ids)) < 2**31 else np.int64
         columns, distances = np.empty((count, width), index_type), np.zeros((count, width), np.float32)
-        columns[:, 0], distances[:, added:] = np.arange(count), self.distances
+        columns[:, :added], distances[:, added:] = np.arange(count)[:, None], self.distances
         _find_rows(point_ids, self.neighbors, columns[:, added:])
         starts = np.arange(count + 1, dtype=index_type) * width
         return csr_array((distances.reshape(-1), columns.reshape(-1), starts), shape=(count, len(point_ids)))
@@ -118,7 +123,7 @@ def _find_rows(ids: np.ndarray, wanted: np.ndarray, rows: np.ndarray) -> None:
 
 def gather(batches: Iterable[pa.RecordBatch], ids: np.ndarray, report: dict) -> Neighbors:
     """Reads a result, whose rows lie by region, into the order of `ids`."""
-    shape = len(ids), min(report["k"], len(ids) - 1)
+    shape = len(ids), min(report["k"], report["points"] if report.get("queries") else len(ids) - 1)
     scores = [np.empty(len(ids), dtype) for dtype in (np.float32, bool) if report["scores"]]
     found = Neighbors(ids, np.empty(shape, ids.dtype), np.empty(shape, np.float32), report, *scores)
     order = np.argsort(ids)

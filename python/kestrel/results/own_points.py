@@ -181,7 +181,8 @@ def _are_its_points(result: RowReader, own: OwnPoints) -> bool:
     """By the digest of the points, if the report has it.
 
     Otherwise every point must lie as far from its first and its last neighbour as its row says. Those are anywhere
-    in the input, so the vectors go to a temporary file.
+    in the input, so the vectors go to a temporary file. Points that were shifted or mirrored together keep their
+    distances, so those of the report's sample must also be just where they were.
     """
     if digest := result.report.get("points_digest"):
         return int(digest, 16) == sum(int(_points_digest(source), 16) for source, _ in own.sources) % 2**128
@@ -202,6 +203,12 @@ def _are_its_points(result: RowReader, own: OwnPoints) -> bool:
         vectors = _Vectors(
             ids, order, np.memmap(file, np.float32, "r", shape=(len(ids), result.report["dim"]))
         )
+        if sample := result.report.get("points_sample"):
+            found = vectors.of(sampled := np.array(list(map(int, sample)), np.uint64))
+            if found is None:
+                return False
+            if sample_of(pa.table({"id": sampled, "vector": list(found.astype(np.float32))})) != sample:
+                return False
         return all(
             in_parallel(lambda part: _fits(result, part, vectors), range(result.part_count), _PARTS_AT_ONCE)
         )
@@ -244,6 +251,14 @@ def _fits(result: RowReader, part: int, vectors: _Vectors) -> bool:
         if (abs(distances - stored) > slack + _TOLERANCE * stored).any():
             return False
     return True
+
+
+def sample_of(points: pa.Table) -> dict[str, str]:
+    """A hash of each vector, by its id's bits. An export has those of some points, if the job has no digest of all."""
+    return {
+        str(own): f"{mark:016x}"
+        for own, mark in zip(points["id"].to_pylist(), vector_hashes(points).tolist(), strict=True)
+    }
 
 
 def vector_hashes(table: pa.Table) -> np.ndarray:

@@ -54,6 +54,20 @@ def committed(bucket, folder: str) -> list[bytes]:
     return list(found.values())
 
 
+@pytest.mark.parametrize("key", ["twice//day", "/twice/day"])
+def test_objects_with_a_doubled_slash_are_not_taken_for_those_with_one(rig, bucket, key):
+    bucket.upload_file(rig.parquet(10), "twice/day/a.parquet")
+    url = f"s3://bank/{key}"
+    assert len(kestrel.knn(url).ids) == 10
+    bucket.upload_file(rig.parquet(20), f"{key}/a.parquet")
+    try:
+        for path in url, f"{url}/a.parquet", f"{url}/*":
+            with pytest.raises(kestrel.errors.InputError, match="two slashes"):
+                kestrel.knn(path)
+    finally:
+        bucket.Object(f"{key}/a.parquet").delete()
+
+
 def test_points_come_from_s3_and_results_go_to_it(rig, bucket):
     digest = kestrel.knn("s3://bank/in", 3).report["digest"]
     rig.kestrel("knn", "s3://bank/in/", "s3://bank/local", "--k", 3)

@@ -210,10 +210,16 @@ class JobResult(Questions):
         table = self.to_arrow()
         order, names = np.argsort(table["id"].to_numpy()), list(self.report.get("kept", ()))
         found = gather(table.to_batches(), table["id"].to_numpy()[order], self.report)
+        if self.report.get("queries"):
+            with contextlib.suppress(NotFoundError), self.reading():  # The lists outlive their batches.
+                found = dataclasses.replace(found, point_ids=self.rows.batches.searched_ids())
         return dataclasses.replace(found, kept=table.select(names).take(order)) if names else found
 
     def to_sparse(self):
-        """The graph of distances. Row and column `i` are the point with the `i`-th lowest id."""
+        """The graph of distances. Row and column `i` are the point with the `i`-th lowest id.
+
+        For a job of queries, the rows are the queries, and the columns the points that were searched.
+        """
         return self.to_numpy().to_sparse()
 
     def export(
@@ -242,6 +248,8 @@ class JobResult(Questions):
                     "job_digest": report["digest"],
                     "layout": stored.layout(),
                 }
+            elif report["scores"] and not (report.get("points_digest") or report.get("queries")):
+                report = report | {"points_sample": stored.rows.batches.sample()}
             with (
                 new_result(out, stored.folder.folder) if store.is_url(out) else _new_folder(out) as put,
                 stored.fetching(files) as fetch,

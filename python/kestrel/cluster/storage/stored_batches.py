@@ -19,14 +19,15 @@ from kestrel.cluster.storage.left_out import LeftOut, Omission
 from kestrel.cluster.storage.reading import BATCH_REMEDY, SealedFolder
 from kestrel.cluster.storage.scans import NUMBERS_MAX, Held, Scanned, key, packed, scan, scan_one
 from kestrel.core.parallel import in_parallel
-from kestrel.core.result_format import is_signed, wide_id_type
-from kestrel.errors import DataLostError, NotFoundError, UnavailableError
+from kestrel.core.result_format import id_type_of, is_signed, wide_id_type
+from kestrel.errors import DataLostError, KestrelError, NotFoundError, UnavailableError
 from kestrel.io.drift import piece_in
 from kestrel.io.kept import joinable
 from kestrel.results.id_arrays import as_bits
 from kestrel.results.indexed_search import nearest_in
 from kestrel.results.nearest import Nearest
-from kestrel.results.reader import Among
+from kestrel.results.own_points import sample_of
+from kestrel.results.reader import Among, query_batches
 
 #: Kept columns are of any width, so few whole pieces are held at once.
 _PIECES_AT_ONCE = 6
@@ -37,6 +38,8 @@ _NODES_SEARCHING_AT_ONCE = 200
 #: A node compares each query with each of its points. With over so many queries for each node, it is quicker for the
 #: client to fetch the points and index them. See journal/designs/questions-on-the-nodes.md.
 _QUERIES_PER_NODE_MAX = 1500
+#: How many points an export's report pins, and from how many shards at most.
+_SAMPLED_POINTS, _SAMPLED_SHARDS = 256, 32
 
 
 class _Place(NamedTuple):
@@ -79,6 +82,35 @@ class StoredBatches:
                 yield read(places[0], empty)
             places = whole
         yield from in_parallel(read, places, _PIECES_AT_ONCE)
+
+    def searched_ids(self) -> np.ndarray:
+        """The ids of the points among which a job's queries were searched, ascending and in the result's type."""
+        batches = [name for name in self._report["batches"] if name not in query_batches(self._report)]
+        pieces = in_parallel(partial(self._piece, ()), self._places(batches, shards=True), _PIECES_AT_ONCE)
+        return np.sort(
+            np.concatenate([piece["id"].to_numpy() for piece in pieces]).astype(id_type_of(self._report))
+        )
+
+    def sample(self) -> dict[str, str]:
+        """See `own_points.sample_of`. It is spread over the shards, and does without those that cannot be read now."""
+
+        def pick(place: _Place) -> dict[str, str]:
+            positions = np.unique(np.linspace(0, place.file.rows - 1, each, dtype=np.uint32))
+            with contextlib.suppress(KestrelError):
+                if answer := scan_one(self._client, Held.of(*place[1:]), {"pick": {"at": packed(positions)}}):
+                    rows = table_in(answer[1], ["id", "vector"])
+                    if omission := self.left_out.of(place.batch, place.file):
+                        rows = rows.filter(~omission.covers(rows["id"].to_numpy(), positions))
+                    return sample_of(rows) if len(rows) else {}
+            return {}
+
+        places: list[_Place] = []
+        for name in _spread(list(self._paths), _SAMPLED_SHARDS):
+            with contextlib.suppress(KestrelError):
+                places += self._places([name], shards=True)
+        places = _spread(places, _SAMPLED_SHARDS)
+        each = _SAMPLED_POINTS // max(len(places), 1)
+        return {name: mark for some in in_parallel(pick, places) for name, mark in some.items()}
 
     def kept_near(self, names: Sequence[str], samples: Sequence[np.ndarray]) -> Iterator[pa.Table]:
         """Does `RowReader.kept_near`. But for a few rows, a batch's shards have the order of its kept files."""
@@ -218,6 +250,11 @@ class StoredBatches:
                 f"{self._job} needs batch {name}, which is an orphan: `kestrel orphans adopt {folder}`"
             )
         raise NotFoundError(f"batch {name} was dropped after {self._job}, so its ids are no longer known")
+
+
+def _spread(items: list[Any], count: int) -> list[Any]:
+    """At most `count` of them, evenly spaced."""
+    return items[:: 1 + (len(items) - 1) // count] if items else []
 
 
 def _array(data: _native.Blob, kind: type[np.generic]) -> np.ndarray:

@@ -3,15 +3,18 @@
 import contextlib
 import io
 import itertools
+import mmap
 import os
 import re
-from collections.abc import Callable, Iterator, Mapping, Sequence
+import shutil
+import tempfile
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from pathlib import Path
 from typing import TYPE_CHECKING, NamedTuple, Self
 
-from kestrel.errors import InputError, KestrelError
+from kestrel.errors import InputError, KestrelError, StorageError
 from kestrel.io import columns
-from kestrel.io.lake import store
+from kestrel.io.lake import listing, store
 from kestrel.io.lake.contents import Contents
 
 if TYPE_CHECKING:
@@ -22,6 +25,7 @@ if TYPE_CHECKING:
 _CSV_SUFFIXES = (".csv", ".tsv")
 _ARROW_SUFFIXES = (".arrow", ".arrows", ".feather", ".ipc")
 _COUNTED_ROWS_MAX = 1 << 20
+_COUNTED_VALUES_AT_ONCE = 1 << 22
 _READ_BYTES = 8 << 20
 #: A larger file is not read just to learn whether it has rows.
 _EMPTY_BYTES_MAX = 1 << 20
@@ -67,42 +71,60 @@ class _ArrowFile:
         import pyarrow as pa
 
         self._path, self._source, self._is_stream = path, source, source.read(6) != b"ARROW1"
+        self._open = pa.ipc.open_stream if self._is_stream else pa.ipc.open_file
         if not self._is_stream:
             refuse_joined(path, source, b"ARROW1", source.seek(0, os.SEEK_END))
         source.seek(0)
         with blaming_the_file(self._path, "an Arrow file"):
-            self._reader = (pa.ipc.open_stream if self._is_stream else pa.ipc.open_file)(source)
-        self.schema = self._reader.schema
+            self.schema = self._open(source).schema
 
     def batches(self, vectors: Sequence[str], others: "pa.Schema") -> "Iterator[list[pa.Array]]":
         from kestrel.io.kept_types import cast_to, decoded
 
         with blaming_the_file(self._path, "an Arrow file"):
-            for batch in self._whole_batches():
-                batch.select([*vectors, *others.names]).validate(full=True)
-                yield [decoded(batch[name]) for name in vectors] + [
-                    cast_to(batch[each.name], each.type) for each in others
-                ]
+            for whole in self._whole_batches():
+                (whole := whole.select(list(dict.fromkeys([*vectors, *others.names])))).validate(full=True)
+                step = 1 + _READ_BYTES * len(whole) // max(whole.get_total_buffer_size(), 1)
+                for batch in (whole.slice(start, step) for start in range(0, len(whole) or 1, step)):
+                    yield [decoded(batch[name]) for name in vectors] + [
+                        cast_to(batch[each.name], each.type) for each in others
+                    ]
 
     def is_empty(self) -> bool:
         with blaming_the_file(self._path, "an Arrow file"):
             return not any(map(len, self._whole_batches()))
 
+    def _mapped(self) -> mmap.mmap:
+        """A batch may be larger than memory. The map is of a private copy, since the file itself may be rewritten."""
+        self._source.seek(0)
+        try:
+            with tempfile.TemporaryFile(prefix="kestrel-") as copy:
+                shutil.copyfileobj(self._source, copy, _READ_BYTES)
+                copy.flush()
+                return mmap.mmap(copy.fileno(), 0, access=mmap.ACCESS_READ)
+        except OSError as error:
+            raise StorageError(
+                f"cannot copy {self._path} to {tempfile.gettempdir()} ({error.strerror}); free some space, or set TMPDIR"
+            ) from None
+
     def _whole_batches(self) -> "Iterator[pa.RecordBatch]":
+        import pyarrow as pa
+
+        reader = self._open(source := pa.BufferReader(self._mapped()))
         if not self._is_stream:
-            yield from map(self._reader.get_batch, range(self._reader.num_record_batches))
+            yield from map(reader.get_batch, range(reader.num_record_batches))
             return
-        end = self._source.tell()
-        for batch in self._reader:
-            end = self._source.tell()
+        end = source.tell()
+        for batch in reader:
+            end = source.tell()
             yield batch
         # Arrow stops as quietly at the end of the file as at the mark of a stream's end, which is a length of zero.
-        if self._source.read(1):
+        if source.read(1):
             raise InputError(
                 f"{self._path} goes on after its stream ends; give each stream a file of its own"
             )
-        self._source.seek(end)
-        if self._source.read(9).lstrip(b"\xff") != bytes(4):
+        source.seek(end)
+        if source.read(9).lstrip(b"\xff") != bytes(4):
             raise InputError(
                 f"{self._path} lacks the end of its stream, so it may be cut short; close its writer, or copy it again"
             )
@@ -187,7 +209,8 @@ def to_parquet(
                 csv_text.refuse_row_as_names(path, copy.features)
             file.choose(roles.vectors, roles.ids, is_last=path == last)
             for name, own in roles.others.items():
-                if isinstance(name, columns.AsInteger):
+                is_untyped = not isinstance(name, columns.AsNumber) and own not in [roles.ids, *roles.vectors]
+                if isinstance(name, columns.AsInteger) or (is_untyped and file.may_hold_cards(own)):
                     file.refuse_rounded(own)
                 numbers[name] += file.numbers(own)
         opened.append((path, file, copy, roles))
@@ -223,10 +246,16 @@ def _counters(copies: list[ConvertedFile]) -> tuple[str, ...]:
             chosen += [copy] if (own := pq.read_metadata(copy).num_rows) else []
             rows += own
 
-    def values(name: str) -> np.ndarray:
-        return np.concatenate([pq.ParquetFile(copy).read([name])[0].to_numpy() for copy in chosen])
+    def features() -> Iterator[tuple[str, np.ndarray]]:
+        # Opening a file parses the footer of all its columns, so they are read many at a time.
+        step = 1 + _COUNTED_VALUES_AT_ONCE // rows
+        for start in range(0, len(copies[0].features), step):
+            names = list(copies[0].features[start : start + step])
+            tables = [pq.ParquetFile(copy).read(names) for copy in chosen]
+            for name in names:
+                yield name, np.concatenate([table[name].to_numpy() for table in tables])
 
-    return columns.counters((name, values(name)) for name in copies[0].features) if chosen else ()
+    return columns.counters(features()) if chosen else ()
 
 
 def _open(found: store.Object) -> "tuple[CsvFile | _ArrowFile, Callable[[], None]]":
@@ -265,6 +294,27 @@ def vector_column_of(paths: Sequence[str | os.PathLike[str]], asked: str) -> str
     for other in converted[1:]:
         columns.in_order_of(converted[0].features, other.features, converted[0], other)
     return ",".join(converted[0].features) if converted else asked
+
+
+def require_same_features(
+    converted: Iterable[ConvertedFile],
+    others: Sequence[str | os.PathLike[str]],
+    names: Sequence[str],
+    keep: Sequence[str],
+    leave_out: Sequence[str],
+) -> None:
+    """Raises `InputError` if features were chosen for a converted file, and the same rule gives a Parquet file others."""
+    import pyarrow.parquet as pq
+
+    if not (first := next((copy for copy in converted if copy.features), None)):
+        return
+    for path in listing.local_files(others):
+        if (found := store.head(path)) and not listing.matrix_suffix(found):
+            with blaming_the_file(path, "Parquet"):
+                footer = pq.read_metadata(path)
+            if footer.num_rows:
+                own = _choose(path, footer.schema.to_arrow_schema(), names, keep, leave_out).vectors
+                columns.in_order_of(first.features, own, first, path)
 
 
 def _choose(

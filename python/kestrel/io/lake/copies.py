@@ -64,6 +64,8 @@ def of_inputs(
         last = next((each[-1] for each in reversed(copies) if each), "")
         try:
             converted = conversion.to_parquet(targets, columns, keep, leave_out, os.fspath(last))
+            others = [copy for each in copies for copy in each if os.fspath(copy) not in converted]
+            conversion.require_same_features(converted.values(), others, columns, keep, leave_out)
             feeds = [
                 [_checked(converted.get(os.fspath(copy), copy), check) for copy in each]
                 for each, check in zip(copies, checks, strict=True)
@@ -141,9 +143,11 @@ def _is_plain(path: str | os.PathLike) -> bool:
 
 
 def _check_of(pinned: PinnedPath | None) -> Callable[[], None] | None:
-    """For plain files in a bucket, whose copies would show no change to them."""
-    if not pinned or pinned.is_table or not store.is_url(pinned.name):
+    """For what its files or their copies would not show: a change in a bucket, or a further match of a glob."""
+    if not pinned or pinned.is_table:
         return None
+    if not store.is_url(pinned.name):
+        return pinned.require_unchanged
     contents = Contents(file.object for file in pinned.files)
 
     def require_unchanged() -> None:

@@ -26,8 +26,11 @@ from pyiceberg.table.snapshots import Snapshot
 
 from kestrel.io.lake import store
 
-#: The totals of live files in a snapshot's summary, by the kind of manifest that holds those files.
-_TOTALS = {ManifestContent.DATA: "total-data-files", ManifestContent.DELETES: "total-delete-files"}
+#: What a snapshot's summary calls the total of live files, those that it added and those that it removed, by their kind.
+_FIGURES = {
+    ManifestContent.DATA: ("total-data-files", "added-data-files", "deleted-data-files"),
+    ManifestContent.DELETES: ("total-delete-files", "added-delete-files", "removed-delete-files"),
+}
 
 
 def open_table(url: str) -> StaticTable:
@@ -36,8 +39,7 @@ def open_table(url: str) -> StaticTable:
     metadata = FromInputFile.table_metadata(files.new_input(url))
     if snapshot := metadata.current_snapshot():
         files.manifests = {each.manifest_path: each for each in _listed(snapshot)}
-        parent = metadata.snapshot_by_id(snapshot.parent_snapshot_id) if snapshot.parent_snapshot_id else None
-        _require_totals(snapshot, list(files.manifests.values()), parent)
+        _require_totals(_history(snapshot, metadata.snapshots), list(files.manifests.values()))
     return StaticTable(("static-table", url), metadata, url, files, NoopCatalog("static-table"))
 
 
@@ -48,27 +50,54 @@ def _listed(snapshot: Snapshot) -> list[ManifestFile]:
     )
 
 
-def _require_totals(snapshot: Snapshot, manifests: list[ManifestFile], parent: Snapshot | None) -> None:
-    """Nothing records a list's length, so only the summary shows one that was cut between two blocks.
+def _history(snapshot: Snapshot, snapshots: list[Snapshot]) -> list[Snapshot]:
+    """The snapshot and those of its ancestors that have not expired, newest first."""
+    by_id: dict[int | None, Snapshot] = {each.snapshot_id: each for each in snapshots}
+    history = [snapshot]
+    while parent := by_id.pop(history[-1].parent_snapshot_id, None):
+        history.append(parent)
+    return history
 
-    A writer adds to its parent's totals, so a mistake stays in them for good. Only a shortfall that is new is a cut,
-    and not even that if it comes from deleting a file that was listed twice.
+
+def _require_totals(history: list[Snapshot], manifests: list[ManifestFile]) -> None:
+    """Nothing records a list's length, so only the summaries show one that was cut between two blocks.
+
+    Later lists are built on a cut one, and a writer's mistake stays in later totals too. So a list that has fewer files
+    than its total is whole only if it has as many as the history gives.
     """
-    for content, name in _TOTALS.items():
-        if lacking := _shortfall(snapshot, manifests, content):
-            inherited = _shortfall(parent, _listed(parent), content) if parent else 0
-            if not inherited <= lacking <= inherited + _figure(snapshot, "deleted-duplicate-files"):
-                raise ValueError(
-                    f"its manifest list {snapshot.manifest_list} is cut short, "
-                    f"or the snapshot's {name} is {lacking} too high"
-                )
+    for content, (total, *_) in _FIGURES.items():
+        count = _live_files(manifests, content)
+        if count is None or count >= _figure(history[0], total):
+            continue
+        if (lacking := _owed(history, content) - count) > 0:
+            raise ValueError(
+                f"its manifest list {history[0].manifest_list} is cut short, or was built on one that is, "
+                f"and lacks {lacking} of the snapshot's {total}"
+            )
 
 
-def _shortfall(snapshot: Snapshot, manifests: list[ManifestFile], content: ManifestContent) -> int:
-    """How many more live files of this kind the summary has than the list. Zero if either does not say."""
+def _owed(history: list[Snapshot], content: ManifestContent) -> int:
+    """How many live files of this kind the first snapshot has, by an earlier list and by what has changed since."""
+    total, added, removed = _FIGURES[content]
+
+    def growth(at: int) -> int:
+        own = history[at]
+        return _figure(own, added) - _figure(own, removed) - _figure(own, "deleted-duplicate-files")
+
+    def since(age: int) -> int:
+        listed = _live_files(_listed(history[age]), content) if age < len(history) else 0
+        return 0 if listed is None else listed + sum(map(growth, range(age)))
+
+    # The first snapshot of all was built on an empty list.
+    oldest = len(history) - (history[-1].parent_snapshot_id is not None)
+    if not oldest:
+        return _figure(history[0], total)
+    return max(since(1), since(oldest))
+
+
+def _live_files(manifests: list[ManifestFile], content: ManifestContent) -> int | None:
     own = [each for each in manifests if each.content == content]
-    listed = _sum([count for each in own for count in (each.added_files_count, each.existing_files_count)])
-    return 0 if listed is None else max(0, _figure(snapshot, _TOTALS[content]) - listed)
+    return _sum([count for each in own for count in (each.added_files_count, each.existing_files_count)])
 
 
 def _figure(snapshot: Snapshot, name: str) -> int:

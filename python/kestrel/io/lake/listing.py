@@ -35,6 +35,8 @@ SUFFIXES = (".parquet", ".parq", ".pq", *MATRIX_SUFFIXES)
 REQUESTS_AT_ONCE = 32
 
 _WILDCARD = re.compile(r"[*?\[]")
+#: A set of characters in a pattern. The shell and Spark negate one with `^`, but `fnmatch` only with `!`.
+_SET = re.compile(r"\[([!^]?)(.[^\]]*\])")
 
 #: What may be left of a pattern after the segments of a path so far. Without any, nothing below is selected.
 _Glob = frozenset[tuple[str, ...]]
@@ -56,6 +58,7 @@ class Location(NamedTuple):
     @classmethod
     def parse(cls, path: str | os.PathLike) -> Self:
         """Only what the user wrote can be a pattern, and brackets are one only if nothing has that very name."""
+        store.refuse_doubled_slash(path)
         segments = os.fspath(path).split("/")
         for at, segment in enumerate(segments):
             if not _WILDCARD.search(segment):
@@ -63,7 +66,7 @@ class Location(NamedTuple):
             # A stray folder called `*` must not hide its siblings, so that is a name only if the whole path exists.
             named = segments if re.search(r"[*?]", segment) else segments[: at + 1]
             if not _exists(store.locate("/".join(named))):
-                pattern = tuple(each for each in segments[at:] if each not in ("", "."))
+                pattern = tuple(_for_fnmatch(each) for each in segments[at:] if each not in ("", "."))
                 return cls(store.locate("/".join([*segments[:at], ""]) or "."), frozenset({pattern}))
         return cls(store.locate(path))
 
@@ -108,7 +111,7 @@ def refuse_repeats(urls: Iterable[str]) -> None:
     """Raises `InputError` if two of these are one file."""
     seen = {}
     for url in urls:
-        file = _identity(os.stat(url)) if os.path.exists(url) else url
+        file = _identity(os.stat(url)) if os.path.exists(url) else store.one_spelling(url)
         if file in seen:
             raise _read_twice(seen[file], url)
         seen[file] = url
@@ -135,6 +138,10 @@ def partition_values(url: str) -> dict[str, str | None]:
     text = store.locate(url).encode(errors="surrogateescape").decode(errors="backslashreplace")
     pairs = (part.split("=", 1) for part in text.split("/")[:-1] if "=" in part)
     return {name: None if value == "__HIVE_DEFAULT_PARTITION__" else unquote(value) for name, value in pairs}
+
+
+def _for_fnmatch(segment: str) -> str:
+    return _SET.sub(lambda found: f"[{'!' if found[1] else ''}{found[2]}", segment)
 
 
 def _exists(url: str) -> bool:

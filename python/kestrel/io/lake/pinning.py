@@ -5,6 +5,7 @@ A path is a file, a folder, a glob or a table. Whatever is written after it has 
 
 from __future__ import annotations
 
+import functools
 import itertools
 import os
 from collections.abc import Iterator, Sequence
@@ -49,6 +50,8 @@ class PinnedFile(NamedTuple):
     blocks: bytes | None = None
     #: See `TableSnapshot`.
     members: dict[str, Members] | None = None
+    #: Is told of each read, where only an ETag vouches for the bytes.
+    log: store.ReadLog | None = None
 
     def checked_by(self, contents: Contents) -> PinnedFile:
         """The same file, of which only the bytes that `contents` saw can be read."""
@@ -56,7 +59,7 @@ class PinnedFile(NamedTuple):
 
     def reader(self) -> store.Reader:
         """Its bytes, as a seekable file."""
-        return store.Reader(self.object, self.blocks)
+        return store.Reader(self.object, self.blocks, self.log)
 
 
 class EmptyTable(InputError):
@@ -74,19 +77,23 @@ class PinnedPath(NamedTuple):
     name: str
     files: list[PinnedFile]
     is_table: bool = False
-    #: Whether it was a plain folder. A glob stands for what it matched at the start, and a table for its snapshot.
-    is_folder: bool = False
+    #: The plain folder or the glob that was listed. A table stands for its snapshot, whatever is added to it.
+    listed: listing.Location | None = None
 
-    def require_unchanged(self) -> None:
-        """Raises `InputError` if a file is no longer the version that was pinned, or the folder has gained one."""
+    def require_unchanged(self, output: str | None = None) -> None:
+        """Raises `InputError` if a file is no longer the version that was pinned, or the path has gained one.
+
+        A glob may come to match the folder `output`, which the job itself writes.
+        """
         pinned = [file.object for file in self.files]
         current = in_parallel(store.head, [each.url for each in pinned], REQUESTS_AT_ONCE)
         for before, now in zip(pinned, current, strict=True):
             if before != now:
                 raise before.changed()
-        if self.is_folder:
-            listed = listing.search(listing.Location(self.name))
-            listing.refuse_added((each.url for each in pinned), (each.url for each in listed))
+        if self.listed:
+            now_listed = (each.url for each in listing.search(self.listed))
+            others = (url for url in now_listed if not (output and url.startswith(f"{output}/")))
+            listing.refuse_added((each.url for each in pinned), others)
 
 
 def column_names(columns: Sequence[str]) -> list[str]:
@@ -109,7 +116,7 @@ def pin(path: str | os.PathLike) -> PinnedPath:
             return PinnedPath(url, [PinnedFile(found)])
     if not (objects := listing.search(location)):
         raise NoFiles(f"{store.locate(path)} holds no Parquet files or matrices; check the path")
-    return PinnedPath(store.locate(path), list(map(PinnedFile, objects)), is_folder=not location.is_glob)
+    return PinnedPath(store.locate(path), list(map(PinnedFile, objects)), listed=location)
 
 
 def _pin_table(table: tables.TableSnapshot) -> PinnedPath:
@@ -245,8 +252,8 @@ class ParquetRows:
 
     def _has_far_times(self, stored: str) -> bool:
         """Spark writes times as INT96. Arrow reads them as nanoseconds, and silently wraps those that do not fit."""
-        paths = [leaf.path for leaf in self._file.schema if leaf.physical_type == "INT96"]
-        for path in (path for path in paths if f"{path}.".startswith(f"{stored}.")):
+        leaves = map(self._file.schema.column, self._leaves[stored])
+        for path in (leaf.path for leaf in leaves if leaf.physical_type == "INT96"):
             with blaming_the_file(self._url, "Parquet"):
                 options = {"metadata": self._file.metadata, "buffer_size": _BUFFER_BYTES, "pre_buffer": False}
                 file = pq.ParquetFile(self._pinned.reader(), coerce_int96_timestamp_unit="ms", **options)
@@ -333,9 +340,16 @@ class ParquetRows:
         return digest.hexdigest()
 
     def _chunks(self, number: int, stored: Sequence[str]) -> list[pq.ColumnChunkMetaData]:
-        group, paths = self._file.metadata.row_group(number), tuple(f"{name}." for name in stored)
-        chunks = map(group.column, range(group.num_columns))
-        return [each for each in chunks if f"{each.path_in_schema}.".startswith(paths)]
+        leaves = sorted({leaf for name in stored for leaf in self._leaves[name]})
+        return list(map(self._file.metadata.row_group(number).column, leaves))
+
+    @functools.cached_property
+    def _leaves(self) -> dict[str, list[int]]:
+        """The numbers of each column's leaves. A leaf's dotted path cannot tell, since a name such as `id.1` has dots too."""
+        leaves: dict[str, list[int]] = {}
+        for number, path in enumerate(self._file.reader.column_paths):
+            leaves.setdefault(path[0], []).append(number)
+        return leaves
 
     def _batch_rows(self, number: int, stored: Sequence[str]) -> int:
         size = sum(each.total_uncompressed_size for each in self._chunks(number, stored))

@@ -19,9 +19,12 @@ from datetime import timedelta
 from pathlib import Path
 from typing import NamedTuple
 
+import xxhash
+
 from kestrel import _native
 from kestrel.core import extras, forks
 from kestrel.core.files import sync, sync_folders_above
+from kestrel.core.parallel import in_parallel
 from kestrel.errors import (
     AccessDeniedError,
     InputError,
@@ -75,6 +78,23 @@ def locate(path: str | os.PathLike) -> str:
     if dots and (real := os.path.realpath(above + dots)) != os.path.realpath(os.path.abspath(above + dots)):
         text = f"{real.rstrip('/')}/{below}"
     return os.path.abspath(text)
+
+
+def refuse_doubled_slash(path: str | os.PathLike) -> None:
+    """Raises `InputError` if the bucket has names with this URL's doubled slash. `locate` would give other objects."""
+    scheme, _, rest = os.fspath(path).partition("://")
+    if is_url(path) and "//" in rest:
+        above = f"{scheme}://{rest.partition('//')[0]}"
+        if _backend(above).has_nameless_folder(above):
+            raise InputError(
+                f"{above}// holds objects, which cannot be read with two slashes in their names; "
+                f"rename them, or if you mean {locate(path)}, write that"
+            )
+
+
+def one_spelling(url: str) -> str:
+    """The same for all the schemes by which libraries name one store."""
+    return re.sub(r"^abfss?://", "az://", re.sub(r"^s3a://", "s3://", url))
 
 
 def as_uri(url: str) -> str:
@@ -174,8 +194,8 @@ def _persistently(request: Callable):
 class Reader(io.RawIOBase):
     """A seekable file over one version of an object. Each read is a request."""
 
-    def __init__(self, found: Object, blocks: bytes | None = None):
-        self._object, self._blocks, self._at = found, blocks, 0
+    def __init__(self, found: Object, blocks: bytes | None = None, log: ReadLog | None = None):
+        self._object, self._blocks, self._log, self._at = found, blocks, log, 0
 
     def readable(self) -> bool:
         """True, as the file protocol asks."""
@@ -193,6 +213,8 @@ class Reader(io.RawIOBase):
     def read(self, size: int = -1) -> bytes:
         """Reads `size` bytes of the pinned version, or all that are left."""
         data = read(self._object, self._at, None if size < 0 else self._at + size, self._blocks)
+        if self._log:
+            self._log.add(self._object, self._at, data)
         self._at += len(data)
         return data
 
@@ -201,6 +223,27 @@ class Reader(io.RawIOBase):
         data = self.read(len(buffer))
         buffer[: len(data)] = data
         return len(data)
+
+
+class ReadLog:
+    """The hash of every range that was read of some files, so that all of those reads can be held to one version."""
+
+    def __init__(self) -> None:
+        self._reads: set[tuple[Object, int, int, int]] = set()
+
+    def add(self, found: Object, start: int, data: bytes) -> None:
+        """Notes what a read from `start` gave."""
+        self._reads.add((found, start, start + len(data), xxhash.xxh3_64_intdigest(data)))
+
+    def require_unchanged(self) -> None:
+        """Reads each range again. Raises `InputError` if one has other bytes now."""
+
+        def compare(entry: tuple[Object, int, int, int]) -> None:
+            found, start, stop, digest = entry
+            if xxhash.xxh3_64_intdigest(read(found, start, stop)) != digest:
+                raise found.changed()
+
+        list(in_parallel(compare, self._reads))
 
 
 def _backend(url: str) -> _Bucket | _Disk:
@@ -249,6 +292,18 @@ class _Bucket:
     def below(self, url: str) -> list[Object]:
         with _explained(url):
             return [self._object(meta) for meta in self._store.list(self._key(url) or None).collect()]
+
+    def has_nameless_folder(self, url: str) -> bool:
+        """The library cannot express one. It lists it as empty at the top of a bucket, and fails on it elsewhere."""
+        from obstore.exceptions import InvalidPathError
+
+        try:
+            # A credential may be allowed to list only the folder below.
+            with contextlib.suppress(AccessDeniedError), _explained(url, InvalidPathError):
+                return "" in self._store.list_with_delimiter(self._key(url) or None)["common_prefixes"]
+        except InvalidPathError as error:
+            return "empty path segment" in str(error)
+        return False
 
     def read(self, found: Object, start: int, stop: int) -> bytes:
         from obstore.exceptions import PreconditionError
