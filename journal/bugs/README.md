@@ -104,6 +104,16 @@ The entries go by component. Within each, those that lost data, gave a wrong ans
 
 ## Input: files, tables in memory and CSV
 
+- **Wrong answer:** [One missing id in a CSV renumbered every row](missing-id-became-a-key.md)
+- **Wrong answer:** [The header of a joined CSV became a point](joined-header-was-a-point.md)
+- **Wrong answer:** [A first batch took cards that a spreadsheet had rounded](rounded-cards-in-a-first-batch.md)
+- **Wrong answer:** [`knn` took rows without their key](null-keys-in-knn.md)
+- **Wrong answer:** [A CSV chose the features of the Parquet file beside it](csv-chose-the-features-of-parquet.md)
+- **Wrong answer:** [`--reject-to` rounded a kept feature that was named in another case](rejects-rounded-a-kept-feature.md)
+- **Wrong answer:** [A file that arrived under a glob was left out](glob-missed-a-late-file.md)
+- **Wrong answer:** [`[^3]` in a glob selected only the third](caret-in-a-glob.md)
+- [A wide CSV took the cube of its columns, and one Arrow batch twice its size](wide-csv-and-large-batch.md)
+- [Dotted names, wide integers, narrow decimals and a full disk gave the wrong exit](sound-values-that-crashed.md)
 - **Wrong answer:** [One table gave different answers, depending on how it came](one-table-several-answers.md)
 - **Wrong answer:** [A column called `None` became the ids](column-called-none.md)
 - **Wrong answer:** [A change to a CSV or Arrow file through a memory map went unseen](converted-file-changed-through-a-map.md)
@@ -144,6 +154,9 @@ The entries go by component. Within each, those that lost data, gave a wrong ans
 
 ## Buckets, Delta Lake and Iceberg
 
+- **Wrong answer:** [A doubled slash read other objects than it named](doubled-slash-read-other-objects.md)
+- **Wrong answer:** [An object that was named by `s3` and `s3a` was read twice](object-under-two-schemes.md)
+- **Wrong answer:** [An Iceberg list that was built on a cut one lost rows](iceberg-built-on-a-cut-list.md)
 - **Lost data:** [A table that lacked a file was ingested as an empty feed](damaged-table-taken-for-empty.md)
 - **Lost data:** [Another job replaced a result whose files were all there](recompressed-result-replaced.md)
 - **Lost data:** [A paused sweeper deleted a committed result](sweeper-deleted-commit.md)
@@ -198,6 +211,9 @@ The entries go by component. Within each, those that lost data, gave a wrong ans
 
 ## Lists of cards, and other readers of a result
 
+- **Wrong answer:** [`where` in Python missed rows, or chose others, for a value of another kind](where-guessed-across-kinds.md)
+- **Wrong answer:** [A job of queries gave a malformed matrix](queries-as-matrices.md)
+- **Wrong answer:** [`score` took shifted points for the export of a job that left rows out](score-took-shifted-points.md)
 - **Security:** [A formula after a line break reached a spreadsheet](formula-after-a-line-break.md)
 - **Wrong answer:** [Four lists of cards were misread or refused](four-misread-lists.md)
 - **Wrong answer:** [`--new-since` ranked the earlier result without `--exclude`](new-since-ignored-exclude.md)
@@ -271,6 +287,7 @@ The entries go by component. Within each, those that lost data, gave a wrong ans
 
 - **Lost data:** [Rows with ids were left out as repeats of older row numbers](ids-lost-to-row-numbers.md)
 - **Lost data:** [Overlapping ranges that release 0.4 stored lost their points](stored-ranges-lost-points.md)
+- [Batches that a third type would hold were refused](no-third-type.md)
 - **Lost data:** [Ids from 0 were acknowledged, and never stored](ids-from-zero-passed-for-a-repeat.md)
 - **Lost data:** [`--if-changed` acknowledged what was not stored](if-changed-skipped-too-much.md)
 - **Lost data:** [A refused ingest erased the list of rejects](refused-ingest-erased-rejects.md)
@@ -543,6 +560,7 @@ The entries go by component. Within each, those that lost data, gave a wrong ans
 
 ## On the user's Ray
 
+- **Wrong answer:** [A change that was undone gave rows other cards on Ray](undone-change-gave-other-cards.md)
 - **Security:** [A killed driver left its kept columns on its disk](killed-driver-left-its-cards.md)
 - **Wrong answer:** [On Ray, new input got the old result](stale-result-on-ray.md)
 - **Wrong answer:** [`score` took a mirrored input for that of a job on Ray](rays-report-did-not-name-its-points.md)

@@ -155,6 +155,7 @@ Each entry records one decision: the problem, the options with their numbers, th
 | [no-index](no-index.md) | What if there are too few points or queries to repay an index? | A float32 product with a proved margin. It is two to five times as fast, and the smallest calls still lose to the peers. | Yes. |
 | [memory](memory.md) | Why did a job take twice its `--memory`? | Freed memory that was kept, columns for wide vectors, and pairs held twice. | Yes. |
 | [changing-inputs](changing-inputs.md) | What if an input changes between two reads? | Each file's version is pinned, and checked after every read. | Yes. |
+| [sample-in-an-export](sample-in-an-export.md) | How does an export know its points when the job has no digest of them? | By the hashes of a sample, beside every point's distances. | Yes. |
 | [strict-lists](strict-lists.md) | How is a list of cards read without guessing? | In a strict form, and a near miss is refused. | Yes. |
 | [stored-lists](stored-lists.md) | Where does a job's list of two million cards lie, and how does the job find a near miss? | In an open folder on five hosts. The nodes hash each card loosely. | Yes. |
 
