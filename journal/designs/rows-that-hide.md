@@ -52,5 +52,8 @@ Next are 5,000 Gaussian rows with 10 bursts and 10 rings, half of them in the bo
 | 32; 40,000, 20, 1 | 4, 1 | 10, 10 | 5, 1 | 10, 9 |
 | 3; 100,000, 20, 3 | 3, 4 | 9, 8 | 1, 3 | 8, 6 |
 
+Fresh seeds of `cardholders` then found a mistake. On seed 77 the list had 27 ring cards, where 0.5 had 32: most likely a link across a gap had joined a ring to another cluster, so its neighbours were never added.
+They are now added for the clusters of either kind of link, which the tables above predate. Seeds 77 to 80, with two or three days, then gave the counts of 0.5 in every cell.
+
 What is still missed lies nearly always in the bot's direction. Seen from the past, a burst in the midst of a loose bot is like the bot's own rows, so the sample has it only by chance. That is a known issue.
 No day of 40 million rows was run.

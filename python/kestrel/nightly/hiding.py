@@ -90,7 +90,8 @@ def _quantile(values: np.ndarray, share: float) -> float:
 
 def _with_neighbours(window: JobResult, past: JobResult, rows: Rows, bar: Bar, top: int) -> Rows:
     """Adds the neighbours of each cluster's farthest row, since the sample may lack some of a ring's cards."""
-    firsts = np.unique(rings.clusters(rows))[:top]
+    # Links across gaps may join two small clusters until their neighbours are seen, but a loose bot needs them.
+    firsts = np.union1d(*(np.unique(rings.clusters(rows, across))[:top] for across in (True, False)))
     if not len(ids := np.setdiff1d(rows.near[firsts], rows.ids)):
         return rows
     return _farthest_first([rows, _hiding(window, lists_of(past.rows, ids).drop_null(), bar)])

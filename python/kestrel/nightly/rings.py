@@ -55,12 +55,12 @@ def in_order(rows: Rows, cards: np.ndarray, top: int) -> np.ndarray:
     )
 
 
-def clusters(rows: Rows) -> np.ndarray:
-    """For each row, the place of the first row of its cluster."""
+def clusters(rows: Rows, across_gaps: bool = True) -> np.ndarray:
+    """For each row, the place of the first row of its cluster. Without `across_gaps`, only neighbours are linked."""
     near, own = _places_of_near(rows), rows.k_distance[:, None]
     theirs = rows.k_distance[near]
     one, rank = np.nonzero((near >= 0) & (theirs / _ALIKE_RATIO <= own) & (own / _ALIKE_RATIO <= theirs))
-    links = [(one, near[one, rank]), *(_links_across_gaps(rows, shift) for shift in (0, 0.5))]
+    links = [(one, near[one, rank]), *(_links_across_gaps(rows, shift) for shift in (0, 0.5) if across_gaps)]
     return _components(len(near), *map(np.concatenate, zip(*links, strict=True)))
 
 
