@@ -389,6 +389,17 @@ The entries go by component. Within each, those that lost data, gave a wrong ans
 - [A frozen card of a wider type stopped the rerun of a night](frozen-card-too-wide.md)
 - [The nightly script never recovered from full disks](nightly-script-never-frees-disks.md)
 - [One replayed feed stopped every night of its window](replayed-feed-stopped-every-night.md)
+- **Lost data:** [A list that was moved away was made again, over its evidence](moved-list-was-listed-again.md)
+- **Lost data:** [Without extended attributes, a kill emptied `DAY.json` and stopped later nights](killed-night-emptied-its-log.md)
+- **Lost data:** [Running a day again replaced its backup](rerun-overwrote-a-backup.md)
+- **Wrong answer:** [A day was listed from jobs that were not its own](caught-up-day-used-other-jobs.md)
+- **Wrong answer:** [A feed that was ingested again got a late list](same-feed-was-listed-twice.md)
+- **Wrong answer:** [A half-copied feed passed](half-copied-feed-passed.md)
+- **Wrong answer:** [Swapped columns listed amounts as cards, and sums had false digits](amounts-were-listed-as-cards.md)
+- **Wrong answer:** [After a change of `model`, the old feeds were ingested under the new name](old-feeds-passed-for-a-new-model.md)
+- [Nights failed on locks, on the user's etcd and under Airflow 3](nights-that-never-ended.md)
+- **Wrong answer:** [A large bot, or one stray row, kept a burst off the list](bot-hid-every-burst.md)
+- [A frozen card without rows stopped the night over a card that was on no list](old-frozen-card-stopped-the-night.md)
 
 ## Stores, repair, notice and `drain`
 

@@ -127,8 +127,10 @@ Each entry records one decision: the problem, the options with their numbers, th
 | [one-admission](one-admission.md) | May this batch join its dataset? | One rule decides, for ingest and for adoption. | Yes. |
 | [replacing-a-result](replacing-a-result.md) | How is a committed result replaced? | By one commit, and never by deleting it first. | Yes. |
 | [a-nights-days](a-nights-days.md) | Which days may a night touch? | A window with two ends, which is checked before anything changes. | Yes. |
-| [night-command](night-command.md) | What must a night remember, and how does a job leave rows out? | One record for each day, under a lock. Tasks skip rows by a bitmap. | Yes. |
-| [two-views](two-views.md) | How are frauds that vouch for themselves listed beside the others? | In turns, from a second view that keeps to rows which hide in their own day. | Yes. |
+| [night-command](night-command.md) | What must a night remember, and how does a job leave rows out? | One record for each day, under a lock. Tasks skip rows by a bitmap. | The bitmap does. The next entry replaces the record. |
+| [a-days-own-list](a-days-own-list.md) | Which jobs does a list come from, and what says that it exists? | The day's own two, and one rename that fails if another night was first. | Yes. |
+| [two-views](two-views.md) | How are frauds that vouch for themselves listed beside the others? | In turns, from a second view that keeps to rows which hide in their own day. | Yes, as the next entry amends it. |
+| [rows-that-hide](rows-that-hide.md) | Which rows does that view look at beside a bot, and what is one finding? | A sample that the nodes draw by cells, and clusters of like density. | Yes. |
 | [any-number-of-repeats](any-number-of-repeats.md) | How does a result record the rows that it left out? | In bitmaps, in a file of its own. | Yes. |
 | [many-batches](many-batches.md) | What must not grow with 12,000 batches? | A request to etcd, and the cost of one ingest. | Yes. |
 | [when-a-host-leaves](when-a-host-leaves.md) | When may a host with notice leave? | Once hosts that stay have read back every stored file on its disks. | Yes. |
