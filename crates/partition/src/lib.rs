@@ -26,6 +26,6 @@ pub use plan::{Child, Cut, Node, Plan, Splitter, grouped};
 pub use segment::{SegmentBounds, along, hash_of};
 pub use separator::Separator;
 pub use sphere::Sphere;
-pub use storage::{read_knots, read_layout};
+pub use storage::{read_knots, read_layout, read_query_parts};
 pub use strips::Strips;
 pub use walk::{RemoteQuery, Walk};

@@ -326,6 +326,18 @@ pub mod queries {
     pub const LIST_BYTES_PER_NEIGHBOUR: f64 = 48.0;
     /// A task holds the messages that it is sent this many times: as they came, decoded, and sorted or searched.
     pub const MESSAGE_COPIES: f64 = 3.0;
+    /// A sender of sketches holds so many bytes for each visit: its crossing, its record, and its share of a later pass.
+    pub const SENT_SKETCH_BYTES: f64 = 48.0;
+    /// And this share of a vector, as a message.
+    pub const SENT_SKETCH_VECTORS: f64 = 0.25;
+    /// The share of a query's sketches that survive in a region which has no point within its ball.
+    pub const STRAY_SURVIVOR_SHARE: f64 = 0.1;
+    /// The regions that a query goes to whole, and the answers that it gets, for each that holds or is a final neighbour.
+    pub const COMPLETED_PER_HOLDER: f64 = 1.15;
+    /// A visit by sketch takes this many times as long as a whole one.
+    pub const SKETCHED_VISIT_SLOWDOWN: f64 = 1.5;
+    /// Sketches take five more stages, which are not worth saving fewer bytes than this. Chosen.
+    pub const SKETCH_SAVING_BYTES_MIN: f64 = 2e6;
     /// A part may always take this many bytes. A job that insists on too little memory is left with none for its tasks.
     pub const PART_BYTES_MIN: f64 = 1e6;
     /// A region is cut into parts for helpers if it has this many times a worker's share of the work. Chosen.

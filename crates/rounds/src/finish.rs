@@ -132,7 +132,7 @@ impl Part<'_> {
 }
 
 /// Moves the ids of `found` to the dictionary, and makes its pairs name their slots.
-fn enter(found: &mut RemoteNeighbours, dictionary: &mut Vec<u64>, owners: &mut Vec<u32>) {
+pub fn enter(found: &mut RemoteNeighbours, dictionary: &mut Vec<u64>, owners: &mut Vec<u32>) {
     let first = dictionary.len();
     dictionary.extend(std::mem::take(&mut found.ids));
     assert!(u32::try_from(dictionary.len()).is_ok(), "a region has fewer than 2^32 neighbours");

@@ -54,7 +54,11 @@ impl Segment<'_> {
             (None, Some(stored)) => (stored.rows, Vec::new(), Some(stored.values)),
             (None, None) => return Ok(None),
         };
-        let siblings = if self.layout.segments > 1 { SEGMENT_MATCHES.read_one(files, part)? } else { None };
+        let siblings = if self.layout.segments > 1 || self.holds_queries {
+            SEGMENT_MATCHES.read_one(files, part)?
+        } else {
+            None
+        };
         Ok(Some(OpenLists {
             length: distances.as_ref().unwrap_or(&positions).len() / rows.len(),
             rows,

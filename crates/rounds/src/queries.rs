@@ -8,8 +8,12 @@
 //! query-merge   the home region keeps the first k of them all
 //! ```
 //!
+//! Where those visits would be too many bytes, the last two give way to the sketch exchange: see `queries/sketched.rs`.
+//!
 //! A region's queries are dealt to its parts, as many as the plan gave it, and so are those that visit it. What a task sends
 //! can be many times what it holds, so it stores each block as soon as it has made it.
+
+mod sketched;
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -23,10 +27,11 @@ use kestrel_task::messages::{
     QUERIES, QUERY_ANSWERS, QUERY_IDS, QUERY_LISTS, Queries, QueryIds, QueryLists, REMOTE_QUERIES,
     RemoteQueries,
 };
-use kestrel_task::{Kind, Result, Scoring, TaskError, TaskOutput};
+use kestrel_task::{Exchange, Kind, Result, Scoring, TaskError, TaskOutput};
 use rayon::prelude::*;
 use rustc_hash::FxHashMap;
 
+pub use self::sketched::finish;
 use crate::home::build_index;
 use crate::region::Segment;
 use crate::rows::{Group, GroupWriter, group_rows};
@@ -102,12 +107,15 @@ pub fn home(context: Context) -> Result<TaskOutput> {
     );
     let index = match (plan.regions(), parts) {
         (1, 1) => Arc::new(build_index(context)?.ok_or_else(|| QUERIES.malformed())?),
-        _ => Segment::of_part(context)?.0.index()?,
+        _ => Segment::of(context)?.of_points().index()?,
     };
     let mut queries = Points::with_capacity(context.spec.dim, 0);
     for (_, block) in QUERIES.read(context.files, context.index)? {
         queries.ids.extend(block.ids);
         queries.coords.extend(block.coords);
+    }
+    if plan.regions() > 1 && read_layout(context.files)?.exchange == Exchange::Sketch {
+        return sketched::home(context, &plan, &index, queries);
     }
     let lists = search(context, &index, &queries.coords, &vec![f64::INFINITY; queries.len()])?;
     if plan.regions() == 1 {
@@ -155,7 +163,7 @@ pub fn home(context: Context) -> Result<TaskOutput> {
 
 /// The `QueryRemote` stage.
 pub fn remote(context: Context) -> Result<TaskOutput> {
-    let index = Segment::of_part(context)?.0.index()?;
+    let index = Segment::of(context)?.of_points().index()?;
     let mut blocks = REMOTE_QUERIES.read(context.files, context.index)?.into_iter();
     let wave_rows = WAVE_BYTES / (4 * context.spec.dim + 32 * context.spec.list_length());
     let next_wave = || {

@@ -204,7 +204,7 @@ impl ByteModel<'_> {
     }
 
     /// One id in a list of any order.
-    fn id_bytes(&self) -> f64 {
+    pub fn id_bytes(&self) -> f64 {
         let greatest = self.density.scanned.id_ranges.iter().map(|range| range[1]).max().unwrap_or(u64::MAX);
         f64::from((u64::BITS - greatest.leading_zeros()).div_ceil(8))
     }

@@ -86,7 +86,7 @@ struct Totals<'a> {
     without_support: Vec<u32>,
 }
 
-/// The outlooks of the sketch exchange and of the direct one. Queries always travel whole, so theirs are the same.
+/// The outlooks of the sketch exchange and of the direct one.
 pub fn forecast(spec: &JobSpec, density: &DensityModel, draft: &Draft, cancelled: Cancelled) -> [Outlook; 2] {
     let plan = &draft.plan;
     let mut loads = vec![Load::default(); plan.regions() as usize];
@@ -121,8 +121,7 @@ pub fn forecast(spec: &JobSpec, density: &DensityModel, draft: &Draft, cancelled
         Totals { spec, density, loads, moved, remote, byte_model, block_share, without_support: Vec::new() };
 
     if spec.queries.is_some() {
-        let outlook = queries::outlook(&totals, packed_bytes(spec, density, &members, 1));
-        return [outlook.clone(), outlook];
+        return queries::outlooks(&totals, packed_bytes(spec, density, &members, 1));
     }
     let layouts = [Exchange::Sketch, Exchange::Direct].map(|exchange| totals.layout(exchange));
     totals.withhold_support(&layouts);

@@ -196,7 +196,8 @@ fn choose_under_limit(
 /// The same plan with exact distances in its answers, if it is so large that a barrier is dear, and the limit has room to spare.
 fn with_exact_answers(spec: &JobSpec, rounded: &Outlook) -> Option<Outlook> {
     let layout = rounded.forecast.layout;
-    (layout.regions >= EXACT_ANSWERS_REGIONS_MIN && layout.groups() > 1).then_some(())?;
+    (layout.regions >= EXACT_ANSWERS_REGIONS_MIN && layout.groups() > 1 && !layout.has_exact_answers)
+        .then_some(())?;
     let mut exact = rounded.clone();
     exact.forecast.layout.has_exact_answers = true;
     exact.kind_bytes.retain(|kind, _| ![Kind::Ties, Kind::TieBreaks].contains(kind));
@@ -525,9 +526,10 @@ fn is_lean(spec: &JobSpec, outlook: &Outlook, lost_share_max: f64) -> bool {
     excess(spec, outlook, lost_share_max) <= 0.0
 }
 
-/// The replication that the direct exchange may reach. Fixed regions override a limit, and so leave none to spare.
+/// The replication that the direct exchange may reach. Fixed regions override a limit, and so leave none to spare,
+/// except for queries, whose sketches are seldom needed.
 fn direct_budget(spec: &JobSpec) -> f64 {
-    let share = if spec.regions.is_none() { DIRECT_LIMIT_SHARE } else { 0.0 };
+    let share = if spec.regions.is_none() || spec.queries.is_some() { DIRECT_LIMIT_SHARE } else { 0.0 };
     spec.max_replication.map_or(f64::INFINITY, |limit| share * limit)
 }
 

@@ -257,6 +257,6 @@ fn read_answers(
     let id = |&is_new: &bool| if is_new { new.next() } else { known.get(places.next()? as usize).copied() };
     let (ids, mut owners) =
         (are_new.iter().map(id).collect::<Option<_>>()?, read_numbers(&answers.lanes, are_new.len())?);
-    owners.iter_mut().for_each(|lane| *lane += sender - segment.lane);
+    owners.iter_mut().for_each(|lane| *lane += sender - sender % segment.layout.segments);
     Some(RemoteNeighbours { sender, ids, owners, pairs, squared, tied: Vec::new() })
 }

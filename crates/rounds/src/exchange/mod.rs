@@ -70,5 +70,5 @@ pub use matching::{match_sketches, scout_match};
 pub use profile::{profile_rows, profile_stride, region_sample_max, send_profiles};
 pub use receive::{answer, join, measure};
 pub use send::{complete, refine, shrink};
-pub use support::send_support;
+pub use support::{send_queries, send_support};
 pub use ties::{load_found, merge, resolve};

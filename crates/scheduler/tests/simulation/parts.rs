@@ -122,6 +122,7 @@ fn random_faults_among_the_helpers_of_queries_break_no_promise() {
             first_shard => model.with_queries(first_shard),
         }
     }
+    check_seeds(|seed| simulate_segments(seed, 1, |model| with_queries(model).with_direct_exchange()));
     check_seeds(|seed| simulate_segments(seed, 1, with_queries));
 }
 

@@ -174,6 +174,8 @@ pub enum Kind {
     MatchLeads,
     /// A plan that was made before the scan, and has yet to be forecast.
     Draft,
+    /// One part's queries, in the order by which the sketch exchange names them.
+    QuerySegment,
 }
 
 /// How a file's bytes are counted.
@@ -221,7 +223,7 @@ impl Kind {
             | K::Ties
             | K::TieBreaks => Class::Exchange,
             K::Queries | K::QueryIds | K::RemoteQueries | K::QueryAnswers => Class::Exchange,
-            K::QueryLists => Class::State,
+            K::QueryLists | K::QuerySegment => Class::State,
             K::LightCopy | K::SearchLeads | K::MatchLeads => Class::State,
             K::KDistanceCounts | K::Scale | K::MeasureCounts | K::MeasureTotals => Class::Control,
             K::Fingerprints | K::KDistances | K::Sightings | K::Reachabilities => Class::Exchange,

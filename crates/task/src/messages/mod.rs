@@ -17,8 +17,11 @@ pub use planning::*;
 pub use queries::*;
 pub use scores::*;
 
+/// The most segments that a region can have.
+pub const LANES_MAX: u32 = 1 << 12;
+
 /// The key of block `number` of one lane, in files that all the segments of a region read or write together.
 pub const fn lane_key(lane: u32, number: u32) -> u32 {
-    assert!(lane < 1 << 12 && number < 1 << 20);
+    assert!(lane < LANES_MAX && number < 1 << 20);
     lane << 20 | number
 }

@@ -2,6 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
+use super::IndexSlice;
 use crate::Kind;
 use crate::channel::{Channel, raw};
 
@@ -58,6 +59,9 @@ pub struct RemoteQueries {
     #[serde(with = "raw")]
     pub coords: Vec<f32>,
 }
+
+/// From `query-home` to the later tasks of its part, in a sketch exchange: its queries, in the form of [`super::INDEX`].
+pub const QUERY_SEGMENT: Channel<IndexSlice> = Channel::new(Kind::QuerySegment);
 
 /// From `query-home` to its own `query-merge`, under key 0. The queries are named by their ids.
 pub const QUERY_LISTS: Channel<QueryLists> = Channel::new(Kind::QueryLists);

@@ -5,6 +5,7 @@
 
 use std::collections::BTreeMap;
 
+use kestrel_task::messages::LANES_MAX;
 use kestrel_task::{Exchange, Forecast, JobSpec, Kind, Layout};
 
 use super::{Load, Outlook, Totals};
@@ -22,9 +23,17 @@ struct Journey {
     visited: Vec<u32>,
     /// Those that answer.
     answering: Vec<u32>,
-    /// The bytes of one visit, and of all the answers.
+    /// The bytes of one whole visit, and of all the answers to those.
     visit_bytes: f64,
     answer_bytes: f64,
+    /// What it adds to each kind of exchange file. For whole visits, those are the same bytes.
+    bytes: Vec<(Kind, f64)>,
+}
+
+impl Journey {
+    fn total_bytes(&self) -> f64 {
+        self.bytes.iter().map(|(_, bytes)| bytes).sum()
+    }
 }
 
 /// What one region does for the queries.
@@ -33,8 +42,9 @@ struct Work {
     /// The queries that fall in it, and how many probes stand for them.
     own: f64,
     own_probes: f64,
-    /// The bytes of their visits, and of the answers that they get.
-    sent_bytes: f64,
+    /// Their visits, the bytes that those exchange, and the bytes of whole answers to them.
+    visits: f64,
+    exchanged_bytes: f64,
     told_bytes: f64,
     /// The bytes of other regions' queries that visit it, of its answers to them, and how many probes stand for those.
     received_bytes: f64,
@@ -44,20 +54,30 @@ struct Work {
     later_seconds: f64,
 }
 
-/// `packed` is the bytes of one packed point.
-pub(super) fn outlook(totals: &Totals, packed: f64) -> Outlook {
+/// The outlooks of the sketch exchange and of whole visits. The second stands for both where the first would save too
+/// little to repay its passes. `packed` is the bytes of one packed point.
+pub(super) fn outlooks(totals: &Totals, packed: f64) -> [Outlook; 2] {
+    let [sketch, direct] =
+        [Exchange::Sketch, Exchange::Direct].map(|exchange| outlook(totals, exchange, packed));
+    let saving =
+        (direct.forecast.replication - sketch.forecast.replication) * totals.spec.input_bytes() as f64;
+    let is_worthwhile = saving > SKETCH_SAVING_BYTES_MIN && sketch.forecast.layout.parts <= LANES_MAX;
+    [if is_worthwhile { sketch } else { direct.clone() }, direct]
+}
+
+fn outlook(totals: &Totals, exchange: Exchange, packed: f64) -> Outlook {
     let Totals { spec, density, loads, .. } = totals;
     let probes = &routed_probes(totals);
     let (rows, k) = (spec.result_rows() as f64, spec.list_length() as f64);
-    let journeys = Vec::from_iter(probes.iter().map(|probe| journey(spec, loads, probe)));
-    let works = add_up(spec, loads, probes, &journeys);
+    let journeys = Vec::from_iter(probes.iter().map(|probe| journey(totals, exchange, probe)));
+    let works = add_up(spec, exchange, loads, probes, &journeys);
     let total = |quantity: fn(&Work) -> f64| works.iter().map(quantity).sum::<f64>();
     let (routed, seconds) = (total(|work| work.own), total(|work| work.home_seconds + work.later_seconds));
 
     let (mut query_parts, mut task_bytes) = (Vec::new(), 0.0f64);
     for (work, load) in works.iter().zip(loads) {
         let index = totals.segment_points(load, 1) * costs::indexed_point_bytes(spec);
-        let held = memory(spec, work, loads.len(), density.survey.query_probes());
+        let held = memory(spec, exchange, work, loads.len(), density.survey.query_probes());
         let parts = spec
             .parts
             .unwrap_or_else(|| parts_to_fit(spec, index, held).max(parts_to_share(spec, work, seconds)));
@@ -65,7 +85,8 @@ pub(super) fn outlook(totals: &Totals, packed: f64) -> Outlook {
         query_parts.push(parts);
     }
     let (regions, parts) = (loads.len() as u32, query_parts.iter().copied().max().unwrap_or(1));
-    let layout = Layout { regions, segments: 1, parts, exchange: Exchange::Direct, has_exact_answers: false };
+    let layout =
+        Layout { regions, segments: 1, parts, exchange, has_exact_answers: exchange == Exchange::Sketch };
 
     let mut kinds = BTreeMap::from_iter(totals.byte_model.routed_bytes(layout, packed));
     let shards = f64::from(spec.shards - spec.point_shards());
@@ -74,13 +95,20 @@ pub(super) fn outlook(totals: &Totals, packed: f64) -> Outlook {
     kinds.insert(Kind::QueryIds, 8.0 * rows + bytes::BLOCK * shards);
     let before_crossing: f64 = kinds.values().sum();
     if regions > 1 {
-        let headers = |ends| bytes::LATER_BLOCK * blocks_between(rows, &query_parts, probes, &journeys, ends);
-        kinds
-            .insert(Kind::RemoteQueries, total(|work| work.sent_bytes) + headers(|journey| &journey.visited));
-        kinds.insert(
-            Kind::QueryAnswers,
-            total(|work| work.told_bytes) + headers(|journey| &journey.answering),
-        );
+        let mut crossing = BTreeMap::<Kind, f64>::new();
+        for (probe, journey) in probes.iter().zip(&journeys) {
+            journey
+                .bytes
+                .iter()
+                .for_each(|&(kind, bytes)| *crossing.entry(kind).or_default() += probe.share * rows * bytes);
+        }
+        let blocks = |ends| blocks_between(rows, (exchange, &query_parts), probes, &journeys, ends);
+        let (asking, answering) = (blocks(|journey| &journey.visited), blocks(|journey| &journey.answering));
+        kinds.extend(crossing.into_iter().map(|(kind, bytes)| match kind {
+            Kind::Support => (kind, bytes + bytes::BLOCK * asking),
+            Kind::RemoteQueries => (kind, bytes + bytes::LATER_BLOCK * asking),
+            _ => (kind, bytes + bytes::LATER_BLOCK * answering),
+        }));
     }
     let (written, input_bytes) = (kinds.values().sum::<f64>(), spec.input_bytes().max(1) as f64);
     let crossing = written - before_crossing;
@@ -92,14 +120,18 @@ pub(super) fn outlook(totals: &Totals, packed: f64) -> Outlook {
         routed: before_crossing,
         crossing,
         searched: indexed * (point_bytes(spec) + 8.0) + routed * list_bytes,
-        passing: 0.0,
+        passing: if exchange == Exchange::Sketch {
+            STATE_BYTES_PER_REMOTE_QUERY * total(|work| work.visits)
+        } else {
+            0.0
+        },
         found: 0.0,
         result: rows * row_bytes,
         settled: (rows - routed).max(0.0) * row_bytes,
     };
     // The host of a busy region holds more than its share.
     let stored =
-        Vec::from_iter(works.iter().map(|work| work.sent_bytes + work.own * (list_bytes + row_bytes)));
+        Vec::from_iter(works.iter().map(|work| work.exchanged_bytes + work.own * (list_bytes + row_bytes)));
     let skew = stored.iter().copied().fold(0.0, f64::max) - stored.iter().sum::<f64>() / f64::from(regions);
     let skew = if spec.host_count() > 1 { skew } else { 0.0 };
 
@@ -147,8 +179,8 @@ fn routed_probes(Totals { density, byte_model, .. }: &Totals) -> Vec<Counted> {
     vec![all]
 }
 
-/// A query goes whole to each region that its ball touches, with its place and its limit. Each answers with up to k points.
-fn journey(spec: &JobSpec, loads: &[Load], probe: &Counted) -> Journey {
+/// A query goes to each region that its ball touches, and each answers with up to k points.
+fn journey(Totals { spec, loads, byte_model, .. }: &Totals, exchange: Exchange, probe: &Counted) -> Journey {
     let k = spec.list_length() as f64;
     let (mut visited, mut answering) = (probe.touched.clone(), probe.holders.clone());
     let mut told =
@@ -161,16 +193,52 @@ fn journey(spec: &JobSpec, loads: &[Load], probe: &Counted) -> Journey {
         answering.clone_from(&visited);
     }
     let answer_bytes = 12.0 * answering.len() as f64 + list_bytes(spec, told);
-    Journey { visited, answering, visit_bytes: point_bytes(spec) + 8.0, answer_bytes }
+    // A whole visit has the query's place and its limit.
+    let (visit_bytes, visits) = (point_bytes(spec) + 8.0, visited.len() as f64);
+    let bytes = match exchange {
+        Exchange::Direct => {
+            vec![(Kind::RemoteQueries, visits * visit_bytes), (Kind::QueryAnswers, answer_bytes)]
+        }
+        Exchange::Sketch => {
+            let [sketch, refinement, details] = byte_model.sent_point.pass_bytes;
+            let holders = answering.len() as f64;
+            let survivors = (holders + STRAY_SURVIVOR_SHARE * visits).max(probe.wide.survivors).min(visits);
+            let whole = (probe.neighbours.regions.max(probe.wide.shrunken.regions) * COMPLETED_PER_HOLDER)
+                .min(survivors);
+            let answers = (probe.neighbours.points * COMPLETED_PER_HOLDER).max(probe.wide.shrunken.points);
+            let answers = answers.max(probe.exact_ties).min(told);
+            let copies = if spec.workers > 1 { 2.0 } else { 1.0 };
+            vec![
+                (Kind::Support, visits * (sketch + bytes::BESIDE_SKETCH)),
+                (Kind::Survivors, visits * copies * bytes::SURVIVAL),
+                (Kind::Refinements, survivors * (refinement + bytes::BESIDE_REFINEMENT)),
+                (Kind::Estimates, told * bytes::ESTIMATE),
+                (Kind::Details, whole * (details + bytes::BESIDE_DETAILS)),
+                (Kind::Answers, answers * (bytes::EXACT_ANSWER + new_id_share(spec) * byte_model.id_bytes())),
+            ]
+        }
+    };
+    Journey { visited, answering, visit_bytes, answer_bytes, bytes }
 }
 
 /// So many neighbours in a message: for each a squared distance, a slot, and an id unless the block has that already.
 fn list_bytes(spec: &JobSpec, neighbours: f64) -> f64 {
-    let listings = spec.result_rows() as f64 * spec.list_length() as f64 / spec.points.max(1) as f64;
-    neighbours * (12.0 + 8.0 * listings.recip().min(1.0))
+    neighbours * (12.0 + 8.0 * new_id_share(spec))
 }
 
-fn add_up(spec: &JobSpec, loads: &[Load], probes: &[Counted], journeys: &[Journey]) -> Vec<Work> {
+/// The share of the neighbours in a block that no earlier query of the block has listed.
+fn new_id_share(spec: &JobSpec) -> f64 {
+    (spec.points as f64 / (spec.result_rows() as f64 * spec.list_length() as f64)).min(1.0)
+}
+
+fn add_up(
+    spec: &JobSpec,
+    exchange: Exchange,
+    loads: &[Load],
+    probes: &[Counted],
+    journeys: &[Journey],
+) -> Vec<Work> {
+    let slowdown = if exchange == Exchange::Sketch { SKETCHED_VISIT_SLOWDOWN } else { 1.0 };
     let mut works = vec![Work::default(); loads.len()];
     for (probe, journey) in probes.iter().zip(journeys) {
         let queries = probe.share * spec.result_rows() as f64;
@@ -178,7 +246,8 @@ fn add_up(spec: &JobSpec, loads: &[Load], probes: &[Counted], journeys: &[Journe
             |region: u32| costs::search_seconds(spec, probe.candidates.min(loads[region as usize].points));
         let home = &mut works[probe.home as usize];
         (home.own, home.own_probes) = (home.own + queries, home.own_probes + 1.0);
-        home.sent_bytes += queries * journey.visit_bytes * journey.visited.len() as f64;
+        home.visits += queries * journey.visited.len() as f64;
+        home.exchanged_bytes += queries * journey.total_bytes();
         home.told_bytes += queries * journey.answer_bytes;
         home.home_seconds += queries
             * (QUERY_SECONDS * costs::width(spec) + costs::list_seconds(spec) + searching(probe.home));
@@ -186,8 +255,9 @@ fn add_up(spec: &JobSpec, loads: &[Load], probes: &[Counted], journeys: &[Journe
             let host = &mut works[region as usize];
             host.received_bytes += queries * journey.visit_bytes;
             host.visiting_probes += 1.0;
-            host.later_seconds +=
-                queries * (VISIT_SECONDS * costs::width(spec) + VISIT_SEARCH_SHARE * searching(region));
+            host.later_seconds += slowdown
+                * queries
+                * (VISIT_SECONDS * costs::width(spec) + VISIT_SEARCH_SHARE * searching(region));
         }
         for &region in &journey.answering {
             works[region as usize].telling_bytes +=
@@ -199,7 +269,7 @@ fn add_up(spec: &JobSpec, loads: &[Load], probes: &[Counted], journeys: &[Journe
 
 /// What a region's largest task would hold beside its index, if the region had one part. Few probes fall in any one
 /// region, so their count is raised by its error. And queries that are too rare for any probe may all lie here, or all visit it.
-fn memory(spec: &JobSpec, work: &Work, regions: usize, probes: usize) -> f64 {
+fn memory(spec: &JobSpec, exchange: Exchange, work: &Work, regions: usize, probes: usize) -> f64 {
     let (rows, k, point) = (spec.result_rows() as f64, spec.list_length() as f64, point_bytes(spec));
     let is_certain = regions == 1 || probes as f64 >= rows;
     let raised =
@@ -207,7 +277,14 @@ fn memory(spec: &JobSpec, work: &Work, regions: usize, probes: usize) -> f64 {
     let unseen = if is_certain { 0.0 } else { rows * (UNSEEN_PROBES / probes.max(1) as f64).min(1.0) };
     let own = (work.own * raised(work.own_probes) + unseen).min(rows);
     let lists = own * LIST_BYTES_PER_NEIGHBOUR * k;
-    let searching = lists + own * (QUERY_COPIES * point + regions as f64 / 8.0);
+    let sending = match exchange {
+        Exchange::Direct => own * regions as f64 / 8.0,
+        Exchange::Sketch => {
+            let visits = work.visits * raised(work.own_probes) + unseen * regions as f64;
+            visits.min(own * regions as f64) * (SENT_SKETCH_BYTES + SENT_SKETCH_VECTORS * point)
+        }
+    };
+    let searching = lists + own * QUERY_COPIES * point + sending;
     let answering = MESSAGE_COPIES * (work.received_bytes * raised(work.visiting_probes) + unseen * point);
     let merging = lists + MESSAGE_COPIES * work.told_bytes * raised(work.own_probes);
     searching.max(answering + work.telling_bytes.min(lists)).max(merging)
@@ -233,7 +310,7 @@ fn parts_to_share(spec: &JobSpec, work: &Work, seconds: f64) -> u32 {
 /// joins, as many are counted as only one probe joins.
 fn blocks_between(
     rows: f64,
-    parts: &[u32],
+    (exchange, parts): (Exchange, &[u32]),
     probes: &[Counted],
     journeys: &[Journey],
     ends: fn(&Journey) -> &Vec<u32>,
@@ -246,7 +323,9 @@ fn blocks_between(
         }
     }
     let blocks = |(pair, &(count, queries)): (&[u32; 2], &(f64, f64))| {
-        let between: f64 = pair.iter().map(|&region| f64::from(parts[region as usize])).product();
+        // A part's whole visits are dealt to all the receiver's parts, and its sketches go to one.
+        let [senders, receivers] = pair.map(|region| f64::from(parts[region as usize]));
+        let between = if exchange == Exchange::Direct { senders * receivers } else { senders };
         (between * if count == 1.0 { 2.0 } else { 1.0 }).min(queries)
     };
     pairs.iter().map(blocks).sum::<f64>().min(f64::from(parts.iter().sum::<u32>()).powi(2))
@@ -256,7 +335,7 @@ fn blocks_between(
 fn standard_error(rows: f64, drawn: usize, probes: &[Counted], journeys: &[Journey]) -> f64 {
     let (mut mean, mut square) = (0.0, 0.0);
     for (probe, journey) in probes.iter().zip(journeys) {
-        let bytes = journey.visit_bytes * journey.visited.len() as f64 + journey.answer_bytes;
+        let bytes = journey.total_bytes();
         (mean, square) = (mean + probe.share * bytes, square + probe.share * bytes * bytes);
     }
     let drawn = drawn.max(1) as f64;
