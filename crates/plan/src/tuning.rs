@@ -330,6 +330,10 @@ pub mod queries {
     pub const SENT_SKETCH_BYTES: f64 = 48.0;
     /// And this share of a vector, as a message.
     pub const SENT_SKETCH_VECTORS: f64 = 0.25;
+    /// The most bytes that one coordinate of a query's sketch takes. Unlike a far point, a far query travels with many like it.
+    pub const SKETCHED_COORDINATE_MAX: f64 = 0.36;
+    /// What a block of sketches spends on learning its code, in whole vectors.
+    pub const SKETCH_BLOCK_VECTORS: f64 = 3.0;
     /// The share of a query's sketches that survive in a region which has no point within its ball.
     pub const STRAY_SURVIVOR_SHARE: f64 = 0.1;
     /// The regions that a query goes to whole, and the answers that it gets, for each that holds or is a final neighbour.

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::process::{Command, Stdio};
 
 use kestrel_search::Kernel;
-use kestrel_task::{JobSpec, Scoring, Stage};
+use kestrel_task::{Exchange, JobSpec, Scoring, Stage};
 use xxhash_rust::xxh3::Xxh3;
 
 use crate::job::{File, Job, deal, spec};
@@ -63,8 +63,13 @@ fn print_fingerprints() {
             .iter()
             .for_each(|(id, file)| println!("= {seed} {id} {}", fingerprint(file)));
     }
-    for (shape, parts) in SHAPES.into_iter().zip([None, Some(3)].into_iter().cycle()) {
-        let job = job_with_a_bot(shape, 24, parts);
+    for (at, shape) in SHAPES.into_iter().enumerate() {
+        let job = job_with_a_bot(
+            shape,
+            24,
+            [None, Some(3)][at % 2],
+            [Exchange::Sketch, Exchange::Direct][at / 2 % 2],
+        );
         job.disk.iter().for_each(|(id, file)| println!("= queries {shape:?} {id} {}", fingerprint(file)));
     }
     for kind in &listed {

@@ -105,7 +105,12 @@ fn outlook(totals: &Totals, exchange: Exchange, packed: f64) -> Outlook {
         let blocks = |ends| blocks_between(rows, (exchange, &query_parts), probes, &journeys, ends);
         let (asking, answering) = (blocks(|journey| &journey.visited), blocks(|journey| &journey.answering));
         kinds.extend(crossing.into_iter().map(|(kind, bytes)| match kind {
-            Kind::Support => (kind, bytes + bytes::BLOCK * asking),
+            Kind::Support => {
+                (kind, bytes + (bytes::BLOCK + SKETCH_BLOCK_VECTORS * point_bytes(spec)) * asking)
+            }
+            Kind::Survivors | Kind::Refinements | Kind::Estimates => {
+                (kind, bytes + bytes::LATER_BLOCK * asking.midpoint(answering))
+            }
             Kind::RemoteQueries => (kind, bytes + bytes::LATER_BLOCK * asking),
             _ => (kind, bytes + bytes::LATER_BLOCK * answering),
         }));
@@ -201,6 +206,7 @@ fn journey(Totals { spec, loads, byte_model, .. }: &Totals, exchange: Exchange, 
         }
         Exchange::Sketch => {
             let [sketch, refinement, details] = byte_model.sent_point.pass_bytes;
+            let sketch = sketch.min(SKETCHED_COORDINATE_MAX * spec.dim as f64);
             let holders = answering.len() as f64;
             let survivors = (holders + STRAY_SURVIVOR_SHARE * visits).max(probe.wide.survivors).min(visits);
             let whole = (probe.neighbours.regions.max(probe.wide.shrunken.regions) * COMPLETED_PER_HOLDER)
