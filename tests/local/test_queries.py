@@ -112,6 +112,37 @@ def test_a_task_whose_queries_visit_every_region_stays_within_memory(tmp_path):
     )
     np.save(path := tmp_path / "queries.npy", queries)
     interpreter, _ = run(cloud(10, 2, 2), tmp_path / "idle")
-    options = "--queries", path, "--k=1", "--regions=200", "--parts=1", "--memory=96MiB"
+    options = (
+        "--queries",
+        path,
+        "--k=1",
+        "--regions=200",
+        "--parts=1",
+        "--memory=96MiB",
+        "--max-replication=inf",
+    )
     peak, report = run(points, tmp_path / "tight", *options, threads=1)
     assert report["kinds"]["remote-queries"]["replicated_bytes"] > 3 * 96e6 and peak - interpreter < 96
+
+
+def test_queries_travel_by_sketch_only_where_whole_ones_would_pass_the_limit():
+    random = np.random.default_rng(0)
+    points, queries = (random.standard_normal((rows, 16), np.float32) for rows in (20_000, 2500))
+    queries[::5] = queries[0]
+    ids, asked = distinct_ids(random, len(points)), (distinct_ids(random, len(queries)), queries)
+    whole, sketched = (assert_exact(ids, points, 10, 20, limit, queries=asked) for limit in (None, 2.0))
+    assert "remote-queries" in whole["kinds"] and "support" in sketched["kinds"]
+    assert sketched["replication"] < 2 < whole["replication"]
+    assert sketched["forecast_replication"] == pytest.approx(sketched["replication"], rel=0.2)
+
+
+def test_queries_that_travel_by_sketch_stay_within_memory(tmp_path):
+    """They fall in a few regions, and visit all."""
+    random = np.random.default_rng(0)
+    points, queries = (random.standard_normal((rows, 24), np.float32) for rows in (20_000, 30_000))
+    np.save(path := tmp_path / "queries.npy", queries / 2 + 1)
+    interpreter, _ = run(cloud(10, 2, 2), tmp_path / "idle")
+    peak, report = run(
+        points, tmp_path / "tight", "--queries", path, "--regions=60", "--memory=72MiB", threads=1
+    )
+    assert "support" in report["kinds"] and report["plan"]["chosen"]["parts"] > 1 and peak - interpreter < 72

@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use kestrel_task::messages::LANES_MAX;
 use kestrel_task::{Exchange, Forecast, JobSpec, Kind, Layout};
 
-use super::{Load, Outlook, Totals};
+use super::{Load, Outlook, Totals, fits_disk};
 use crate::choose::count::Counted;
 use crate::choose::disk::Footprint;
 use crate::costs::{self, point_bytes};
@@ -55,13 +55,18 @@ struct Work {
 }
 
 /// The outlooks of the sketch exchange and of whole visits. The second stands for both where the first would save too
-/// little to repay its passes. `packed` is the bytes of one packed point.
+/// little to repay its passes, or only the second fits. `packed` is the bytes of one packed point.
 pub(super) fn outlooks(totals: &Totals, packed: f64) -> [Outlook; 2] {
     let [sketch, direct] =
         [Exchange::Sketch, Exchange::Direct].map(|exchange| outlook(totals, exchange, packed));
     let saving =
         (direct.forecast.replication - sketch.forecast.replication) * totals.spec.input_bytes() as f64;
-    let is_worthwhile = saving > SKETCH_SAVING_BYTES_MIN && sketch.forecast.layout.parts <= LANES_MAX;
+    let fits = |outlook: &Outlook| {
+        fits_disk(totals.spec, outlook)
+            && outlook.forecast.task_memory_bytes as f64 <= costs::task_memory(totals.spec)
+    };
+    let is_possible = sketch.forecast.layout.parts <= LANES_MAX && (fits(&sketch) || !fits(&direct));
+    let is_worthwhile = is_possible && saving > SKETCH_SAVING_BYTES_MIN;
     [if is_worthwhile { sketch } else { direct.clone() }, direct]
 }
 
