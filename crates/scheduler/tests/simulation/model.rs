@@ -177,6 +177,12 @@ impl Model {
         self.replanned()
     }
 
+    /// The same job, with each region's search in one task.
+    pub fn in_one_part(mut self) -> Model {
+        self.parts = 1;
+        self.replanned()
+    }
+
     fn replanned(mut self) -> Model {
         (self.graph, self.truth) = (Graph::new(&self.spec, Some(&self.plan())), BTreeMap::new());
         self.run();

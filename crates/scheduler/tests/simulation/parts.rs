@@ -114,16 +114,25 @@ fn random_faults_among_helpers_with_whole_copies_break_no_promise() {
     check_seeds(|seed| simulate_segments(seed, 1, Model::with_direct_exchange));
 }
 
+fn with_queries(model: Model) -> Model {
+    match model.spec.shards / 2 {
+        0 => model,
+        first_shard => model.with_queries(first_shard),
+    }
+}
+
 #[test]
 fn random_faults_among_the_helpers_of_queries_break_no_promise() {
-    fn with_queries(model: Model) -> Model {
-        match model.spec.shards / 2 {
-            0 => model,
-            first_shard => model.with_queries(first_shard),
-        }
+    fn whole(model: Model) -> Model {
+        if model.spec.shards > 1 { with_queries(model.with_direct_exchange()) } else { model }
     }
-    check_seeds(|seed| simulate_segments(seed, 1, |model| with_queries(model).with_direct_exchange()));
-    check_seeds(|seed| simulate_segments(seed, 1, with_queries));
+    check_seeds(|seed| simulate_segments(seed, 1, whole));
+}
+
+#[test]
+fn random_faults_among_queries_that_travel_by_sketch_break_no_promise() {
+    let in_one_part = |model: Model| with_queries(model.in_one_part());
+    check_seeds(|seed| simulate_segments(seed, 1, if seed % 3 == 0 { in_one_part } else { with_queries }));
 }
 
 #[test]
