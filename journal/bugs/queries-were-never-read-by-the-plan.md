@@ -13,8 +13,9 @@
 `query-home` then built a copy of each query for every region that its ball touched, and held them all.
 
 **Fix.** [Probes are drawn from the queries](../designs/plans-for-queries.md), with the true k. Each region gets the parts that its own queries and its visitors need.
-A task stores each block that it sends as soon as it has made it.
+A task stores each block of whole queries as soon as it has made it. Where those would pass the limit, queries [travel by sketch](../designs/queries-by-sketch.md).
 
 **Test.** `tests/local/test_queries.py`: the forecasts of bytes and of disk, `test_only_a_busy_region_has_many_files`, and `test_a_task_whose_queries_visit_every_region_stays_within_memory`.
 
-**Cost.** One process now scans its points for the probes whenever it may take several regions. A day far from the past runs in fewer regions, and so takes longer.
+**Cost.** One process now scans its points for the probes whenever it may take several regions. A day far from the past takes up to half as much CPU time again by sketch, and may run in fewer regions.
+With 3 million points, 100,000 ordinary queries and 200 MiB, one run took 21 s of CPU in place of 24, and left 16 files in place of 76.

@@ -29,5 +29,5 @@ With 600,000 points, 40,000 queries and 60 fixed regions:
 A region gets enough parts for memory, and further ones for helpers only if it has one and a half times a worker's share of the work.
 
 **Memory.** A region's count of probes is raised by two standard errors. To that are added as many queries as six probes stand for, since so many may be of a kind that no probe met. A part then gets half of what the index leaves.
-What a task sends does not depend on that forecast: it keeps a bit for each visit, and stores each block as it is made.
+What a task sends whole does not depend on that forecast: it keeps a bit for each visit, and stores each block as it is made.
 What a task is sent is still read at once, so that rests on the forecast and its margins. Reading it in turns would change how a worker keeps and counts its inputs across attempts.

@@ -234,7 +234,7 @@ fn fixed_regions_whose_plan_is_over_the_limit_do_not_wait_for_a_slow_node() {
 #[test]
 fn queries_get_helpers_only_if_the_limit_has_room_for_their_copies() {
     let run = |limit| {
-        let mut model = with_idle_nodes(8, 2.0).with_queries(6);
+        let mut model = with_idle_nodes(8, 2.0).with_direct_exchange().with_queries(6);
         (model.spec.regions, model.spec.max_replication) = (Some(2), limit);
         World::new(&model, 1, 0).run(&[]).unwrap()
     };
