@@ -131,7 +131,9 @@ fn random_faults_among_the_helpers_of_queries_break_no_promise() {
 
 #[test]
 fn random_faults_among_queries_that_travel_by_sketch_break_no_promise() {
-    let in_one_part = |model: Model| with_queries(model.in_one_part());
+    fn in_one_part(model: Model) -> Model {
+        with_queries(model.in_one_part())
+    }
     check_seeds(|seed| simulate_segments(seed, 1, if seed % 3 == 0 { in_one_part } else { with_queries }));
 }
 
