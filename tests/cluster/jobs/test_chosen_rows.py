@@ -277,8 +277,10 @@ def test_the_traffic_of_queries_is_forecast_and_kept_under_the_limit(rig):
     assert report["forecast_replication"] > 1.3
     assert report["replication"] == pytest.approx(report["forecast_replication"], rel=0.2)
     free = plan("--max-replication=inf")
-    limited = plan(f"--max-replication={free['replication']}")
-    assert limited["regions"] < free["regions"] and limited["replication"] < free["replication"]
+    sketched = plan(f"--max-replication={free['replication']}")
+    assert sketched["exchange"] == "sketch" and sketched["replication"] < free["replication"]
+    limited = plan(f"--max-replication={sketched['replication']}")
+    assert limited["regions"] < free["regions"] and limited["replication"] < sketched["replication"]
 
 
 def test_a_dataset_has_one_model(rig, tmp_path):
