@@ -38,7 +38,7 @@ Reading the ids to see whether they are consecutive would clear a few more batch
 | Read a sample of the old shards | Bounded | It misses a small part in silence. |
 | Refuse a vector that each side has once | No threshold, and bots pass | It reads the old batches for each ingest, and a coincidence needs the sender's word. |
 
-The last was built. It holds 20 bytes for each row of the input.
+The last was built. It holds 20 bytes for each row of the input. To decode, hash and look up the old rows took 0.02 CPU seconds for 100,000 of 32 dimensions, and 0.36 for a million, without the network. By that estimate 40 million cost each ingest 15 CPU seconds and 5 GB of reads, until those batches expire.
 
 ## Between a restore and its adoption
 
