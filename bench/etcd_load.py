@@ -61,8 +61,10 @@ def stand_in(config: Config, number: int, machines: int, stop: threading.Event) 
 
 def counters(config: Config, host: str) -> Counter[str]:
     """One member's own metrics: its calls by method, its CPU time in milliseconds, and whether it leads."""
-    authority, certificate, key = ProcessRegistry(config, host).certificate_files("etcd")
+    authority, certificate, key = ProcessRegistry(config, host).certificate_files("metrics")
     context = ssl.create_default_context(cafile=authority)
+    for path, text in zip((certificate, key), config.secrets.etcd_client_identity(), strict=True):
+        Path(path).write_text(text)
     context.load_cert_chain(certificate, key)
     place = config.hosts[host]
     with contextlib.closing(http.client.HTTPSConnection(place.ip, place.etcd_port, context=context)) as link:

@@ -34,6 +34,7 @@ from kestrel.cluster.etcd import Session, connect, server
 from kestrel.cluster.etcd.members import DESIRED_MEMBERS
 from kestrel.cluster.membership import NODES, WORKERS
 from kestrel.cluster.processes import as_flags
+from kestrel.cluster.schema import FORMAT
 from kestrel.cluster.storage import upload
 from kestrel.cluster.storage.ingest import ingest
 from kestrel.core.background import keep_running
@@ -83,7 +84,7 @@ def join(config: Config, number: int, machines: int) -> tuple[_native.StoreServe
     node, worker = sessions = stand_in(config, number, machines, threading.Event())
     record = {"host": name, "endpoint": endpoint, "pid": 0, "dir": str(folder), "cores": 1, "memory": 3 << 30}
     record |= {"config": str(config.path), "copyset": str(number // 8), "rack": "", "file": ""}
-    record |= {"copies": 2, "copy_racks": 1, "spare_cores": 0, "task_format": _native.TASK_FORMAT}
+    record |= {"copies": 2, "copy_racks": 1, "spare_cores": 0, "format": FORMAT}
     incarnation = node.etcd.put(NODES + name, record, node.id)
     worker.etcd.put(WORKERS + name, {"actor": name, "pid": 0, "incarnation": incarnation}, worker.id)
     return store, sessions

@@ -198,7 +198,7 @@ def unread_downloads(store, connections: int, each: int, padding: int = 0):
     """Those of a holder of the read-only token, who asks for the file `f` many times over."""
     request = json.dumps({"files": [["f", None]] * 100, "key": None}).encode() + b" " * padding
     ticket = BytesValue(value=request).SerializeToString()  # Flight's `Ticket` has the same one field.
-    headers = [("authorization", "Bearer r"), ("kestrel-version", "1")]
+    headers = [("authorization", "Bearer r"), ("kestrel-version", "2")]
     headers += [("kestrel-cluster", "c"), ("kestrel-node", "n")]
     options = {"enable_http_proxy": 0, "ssl_target_name_override": "kestrel", "use_local_subchannel_pool": 1}
     options = [(f"grpc.{name}", value) for name, value in (options | {"http2.bdp_probe": 0}).items()]

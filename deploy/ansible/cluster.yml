@@ -98,7 +98,7 @@
         dest: "{{ kestrel_venv }}/"
         mode: "0644"
 
-    # An installed release is left alone, since an upgrade must go one host at a time.
+    # An installed release is left alone, since an upgrade must stop every host first.
     - name: Install the wheel
       ansible.builtin.command:
         argv: ["{{ kestrel_venv }}/bin/pip", install, "{{ kestrel_venv }}/{{ kestrel_wheel | basename }}[cluster]"]

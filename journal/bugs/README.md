@@ -435,6 +435,7 @@ The entries go by component. Within each, those that lost data, gave a wrong ans
 
 ## Hosts, credentials and upgrades
 
+- **Wrong answer:** [An older client broke a newer cluster](older-client-broke-a-newer-cluster.md)
 - **Security:** [A stranger's long headers took a node's memory](long-headers-took-a-nodes-memory.md)
 - **Security:** [Another Ray's token in the shell opened the cluster, even after `rotate`](another-rays-token-opened-the-cluster.md)
 - **Lost data:** [`up --set copies=3` left an existing cluster with two](up-ignored-settings.md)

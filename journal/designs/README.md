@@ -114,6 +114,7 @@ Each entry records one decision: the problem, the options with their numbers, th
 | [etcd-members](etcd-members.md) | May members found etcd, or move, by themselves? | No. Both are an operator's commands. | Yes. |
 | [vouching](vouching.md) | Where is an operator's word for a disk kept? | In the memory of the supervisors that were running. A file could come back with an old disk. | Yes. |
 | [one-format](one-format.md) | How do old catalogs open without branches throughout? | One migration, by the vote of two members, and fixtures that old releases stored. | Yes. |
+| [one-format-at-a-time](one-format-at-a-time.md) | How is a release kept out that never reads the catalog's format? | etcd knows its clients by a key that follows from the token and the format. An upgrade stops every host. | Yes. |
 | [backup](backup.md) | How does a restore keep newer files? | A folder that the catalog never knew is an orphan, and not garbage. | Yes. |
 | [fencing](fencing.md) | What keeps a replaced catalog from coming back? | A generation in every transaction, and a cold start that hears from every control host. | Yes. |
 | [credentials](credentials.md) | How is a credential revoked? | By replacing the certificate authority too. | Yes. |

@@ -290,7 +290,7 @@ class Watch:
     def next(self, seconds: float) -> _list[tuple[bool, _Entry]]:
         """The next changes, each with whether it is a deletion; none if ``seconds`` pass first."""
 
-def new_authority() -> tuple[str, str]:
+def new_authority(key: str | None = None) -> tuple[str, str]:
     """A certificate and its key, in PEM."""
 
 def new_identity(authority_key: str, names: Sequence[str]) -> tuple[str, str]:

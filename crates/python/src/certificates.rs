@@ -26,10 +26,11 @@ fn new_key() -> PyResult<KeyPair> {
     KeyPair::generate_for(&rcgen::PKCS_ECDSA_P256_SHA256).map_err(invalid)
 }
 
-/// A certificate and its key, in PEM.
+/// A certificate and its key, in PEM. The key is a new one, unless it is given.
 #[pyfunction]
-pub fn new_authority() -> PyResult<(String, String)> {
-    let key = new_key()?;
+#[pyo3(signature = (key = None))]
+pub fn new_authority(key: Option<&str>) -> PyResult<(String, String)> {
+    let key = key.map_or_else(new_key, |pem| KeyPair::from_pem(pem).map_err(invalid))?;
     Ok((authority().self_signed(&key).map_err(invalid)?.pem(), key.serialize_pem()))
 }
 

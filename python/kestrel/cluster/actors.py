@@ -3,12 +3,10 @@
 from __future__ import annotations
 
 import contextlib
-import os
 
 import ray
 from ray.actor import ActorHandle
 
-from kestrel import _native
 from kestrel.cluster.membership import Membership
 from kestrel.runtime.member import Member
 
@@ -21,14 +19,8 @@ class Workers:
         self._handles: dict[str, ActorHandle] = {}
 
     def current(self) -> dict[str, tuple[Member, ActorHandle]]:
-        """Every node that can take a task now, and so runs this release. Asks Ray only about actors that are new."""
-        members = self._membership.members().values()
-        # This very worker may not have said so: its joining is the code of Ray's head, which may be older.
-        staffed = [
-            m
-            for m in members
-            if m.worker and (m.task_format == _native.TASK_FORMAT or m.worker_pid == os.getpid())
-        ]
+        """Every node that can take a task now. Asks Ray only about actors that are new."""
+        staffed = [member for member in self._membership.members().values() if member.worker]
         known, self._handles = self._handles, {}
         for member in staffed:
             with contextlib.suppress(ValueError):  # It has died, and its key is about to go.

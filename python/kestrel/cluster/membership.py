@@ -69,10 +69,6 @@ def assemble(entries: Iterable[Entry]) -> dict[str, Member]:
             ours = worker and worker.value["incarnation"] == entry.created
             actor = (worker.value["actor"], worker.value["pid"]) if ours else ("", 0)
             known, _ = schema.split(Member, entry.value)
-            if (
-                ours and "task_format" in worker.value
-            ):  # It may have started since an upgrade, and its node not.
-                known["task_format"] = worker.value["task_format"]
             member = Member(name, **known, incarnation=entry.created, worker=actor[0], worker_pid=actor[1])
             found[name] = _placed(member, recorded, recorded.has_heard(entry.value.get("file", "")))
     return found

@@ -173,7 +173,7 @@ class NodeProcess:
             }
             record |= {
                 "spare_cores": self._spare_cores,
-                "task_format": _native.TASK_FORMAT,
+                "format": CURRENT,
                 "file": proposal.digest,
             }
             leaving, same_notice = notice.for_joining(etcd, self._registry, node.name)

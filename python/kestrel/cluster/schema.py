@@ -1,12 +1,27 @@
-"""How a record in etcd is read, when a newer release may have written it.
+"""The format that this release runs, and how its records are read.
 
-A reader passes over the fields that it does not know, and keeps them if it writes the record again.
-So a release may add a field, with a default for the records that lack it, and run beside the release
-before it. A change that an older reader must not pass over needs a new `FORMAT_VERSION` instead.
+One format runs at a time. Every transaction compares the catalog's, hosts answer only a caller of their own, and etcd
+admits only a certificate that this format makes. `catalog/format.py` says what each format holds, and
+journal/designs/one-format-at-a-time.md says why.
 """
 
 import inspect
 from functools import cache
+
+from kestrel.cluster.errors import ConfigError
+
+FORMAT = 3
+#: Where the catalog has its own.
+FORMAT_KEY = "format"
+
+
+def require_readable(version: int) -> None:
+    """Raises `ConfigError` for the format of a catalog that a later release has migrated."""
+    if version > FORMAT:
+        raise ConfigError(
+            f"the catalog has format {version}, and this Kestrel reads formats up to {FORMAT}: "
+            "install the version that the cluster runs"
+        )
 
 
 def split(record_type: type, value: dict) -> tuple[dict, dict]:

@@ -1,6 +1,6 @@
 """The cluster's credentials: files in one folder, so that none appears in a log or an argument.
 
-The full credential is `token` (Flight, Ray, HTTP) and a certificate (etcd, TLS). A folder that was issued to one host
+The full credential is `token` (Flight, Ray, HTTP, etcd's clients) and a certificate (TLS). A folder that was issued to one host
 has its certificate. In the folder that has `ca-key.pem`, each process signs its own.
 The read-only credential is a folder with `read-token` and `ca.pem` alone.
 `credentials` replaces them.
@@ -8,13 +8,16 @@ The read-only credential is a folder with `read-token` and `ca.pem` alone.
 
 from __future__ import annotations
 
+import base64
 import contextlib
+import hmac
 import os
 from functools import cached_property
 from pathlib import Path
 
 from kestrel import _native
 from kestrel.cluster.errors import ConfigError
+from kestrel.cluster.schema import FORMAT
 from kestrel.core.files import write_private
 from kestrel.runtime.member import SERVER_NAME
 
@@ -23,6 +26,9 @@ READ_ONLY_FILES = ("read-token", "ca.pem")
 IDENTITY_FILES = ("cert.pem", "key.pem")
 #: The remedy for any fault of a machine's secrets. Copying the administrator's would spread the authority's key.
 REISSUE = "`kestrel issue` this machine its folder again, or give a reader `read-only` again"
+
+#: How an Ed25519 key begins in PKCS #8. Its 32 bytes follow.
+_ED25519_KEY_START = bytes.fromhex("302e020100300506032b657004220420")
 
 
 class Secrets:
@@ -98,13 +104,33 @@ class Secrets:
         """The certificate, in PEM, that signs all the others."""
         return self.read("ca.pem")
 
-    def identity(self, *addresses: str) -> tuple[str, str]:
-        """A certificate and its key, in PEM, for a client or for a server at `addresses`."""
+    def etcd_clients_authority(self) -> str:
+        """The certificate, in PEM, by which the cluster's own etcd knows its clients."""
+        return _native.new_authority(self._etcd_clients_key())[0]
+
+    def etcd_client_identity(self) -> tuple[str, str]:
+        """A certificate and its key, in PEM, for such a client."""
+        self._require_certificate()
+        return _native.new_identity(self._etcd_clients_key(), [SERVER_NAME])
+
+    def _etcd_clients_key(self) -> str:
+        """It follows from the token and the format. So no earlier release has it, and an upgrade needs no new folders."""
+        seed = hmac.digest(
+            self.read("token").encode(), f"etcd's clients of format {FORMAT}".encode(), "sha256"
+        )
+        key = base64.b64encode(_ED25519_KEY_START + seed).decode()
+        return f"-----BEGIN PRIVATE KEY-----\n{key}\n-----END PRIVATE KEY-----\n"
+
+    def _require_certificate(self) -> None:
         if not (self.has("cert.pem") or self.has("ca-key.pem")):
             raise ConfigError(
                 f"{self.folder} has no certificate: `kestrel issue` this machine its folder again, "
                 "or if this is the administrator's and its key is lost, `kestrel rotate` it"
             )
+
+    def identity(self, *addresses: str) -> tuple[str, str]:
+        """A certificate and its key, in PEM, for a client or for a server at `addresses`."""
+        self._require_certificate()
         if self.is_issued:
             return tuple(map(self.read, IDENTITY_FILES))
         names = list(dict.fromkeys([SERVER_NAME, "localhost", "127.0.0.1", *addresses]))

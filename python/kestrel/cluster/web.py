@@ -19,6 +19,7 @@ from kestrel.cluster.config import Config, Host
 from kestrel.cluster.errors import ConfigError
 from kestrel.cluster.names import last_address
 from kestrel.cluster.processes import ProcessRegistry
+from kestrel.cluster.schema import FORMAT
 from kestrel.errors import AccessDeniedError, KestrelError, UnavailableError
 
 BODY_BYTES_MAX = 1 << 20
@@ -36,6 +37,9 @@ TIMEOUT_SECONDS = 5
 FETCH_SECONDS = 2
 #: The one page that needs no token. It says only whether the process serves.
 HEALTH_PATH = "/health"
+#: Kestrel's own requests, which are all posted, and all replies name the sender's format in this header.
+_FORMAT_HEADER = "Kestrel-Format"
+_OTHER_RELEASE = "runs another release of Kestrel: stop all hosts, and upgrade them and every client"
 #: From a request's body to the reply's. Either token may call any route but a `privileged` one.
 Route = Callable[[bytes], str]
 #: By server, the open connections of a caller who asks again and again. A handshake costs ten times a short answer.
@@ -110,6 +114,7 @@ class _Handler(BaseHTTPRequestHandler):
         self.send_response(status)
         self.send_header("Content-Type", "text/plain; version=0.0.4; charset=utf-8")
         self.send_header("Content-Length", str(len(body)))
+        self.send_header(_FORMAT_HEADER, str(FORMAT))
         if status == 200 and self._may_keep_connection():
             self.send_header("Connection", "keep-alive")
         self.end_headers()
@@ -142,6 +147,8 @@ class _Handler(BaseHTTPRequestHandler):
             return 503, "too many requests"
         try:
             body = self.rfile.read(int(length))
+            if self.command == "POST" and self.headers.get(_FORMAT_HEADER) != str(FORMAT):
+                return 403, _OTHER_RELEASE
             return self._route_for_reader(body) if turns is self.server.readers_turns else self._route(body)
         finally:
             turns.release()
@@ -278,7 +285,7 @@ def fetch(
     place = f"{address[0]}:{address[1]}"
     if not (ip := last_address(address[0])):
         raise UnavailableError(f"{place}: the name does not resolve")
-    headers = {"Authorization": f"Bearer {config.secrets.token}"}
+    headers = {"Authorization": f"Bearer {config.secrets.token}", _FORMAT_HEADER: str(FORMAT)}
     headers["Connection"] = "close" if kept is None else "keep-alive"
 
     def post(connection: http.client.HTTPSConnection) -> tuple[int, str]:
@@ -288,6 +295,8 @@ def fetch(
             connection.request("POST", path, body.encode(), headers)
             reply = connection.getresponse()
             text = reply.read().decode()
+            if reply.getheader(_FORMAT_HEADER) != str(FORMAT):
+                return 403, _OTHER_RELEASE
             if (
                 kept is not None
                 and not reply.will_close

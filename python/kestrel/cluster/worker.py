@@ -104,7 +104,6 @@ class NodeWorker(TaskRunner):
         ).start()
         current = [Created(NODES + node.name, incarnation), Created(HEAD_KEY, epoch)]
         record = {"actor": actor_name, "pid": os.getpid(), "incarnation": incarnation, "epoch": epoch}
-        record["task_format"] = _native.TASK_FORMAT
         vacant = Modified(key, incumbent.modified if incumbent else 0)
         joined = etcd.txn([*current, vacant], [Put(key, record, session.id)], [Get(key)], idempotent=True)
         if not joined.succeeded and [entry.lease for entry in joined.reads[0]] != [session.id]:

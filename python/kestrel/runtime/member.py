@@ -36,8 +36,6 @@ class Member(NamedTuple):
     notice_seconds: float = 0.0
     #: The cores of its machine that no node has been given.
     spare_cores: int = 0
-    #: The format of tasks that its worker runs. 0 in a release that does not say.
-    task_format: int = 0
 
     @property
     def location(self) -> tuple[str, str, str]:

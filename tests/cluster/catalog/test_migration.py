@@ -10,6 +10,7 @@ from kestrel.cluster.catalog import keys, migration
 from kestrel.cluster.catalog.format import CURRENT, Format
 from kestrel.cluster.etcd import Delete, Etcd, connect
 from kestrel.cluster.etcd.checksum import Unchecked
+from kestrel.cluster.membership import NODES
 
 from tests.cluster.catalog.test_stored_clusters import Stored
 from tests.cluster.conftest import Rig
@@ -25,7 +26,9 @@ def old_catalog(tmp_path):
 
     def set_back() -> Etcd:
         own.restore("--skip-hash-check")
-        return connect(stored.config, patience=120)
+        etcd = connect(stored.config, patience=120)
+        etcd.delete(NODES, prefix=True)  # As their leases would.
+        return etcd
 
     yield set_back
     own.stop()

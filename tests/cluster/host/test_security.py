@@ -76,9 +76,10 @@ def tls_context(authority, files=None):
     return context
 
 
-def identity_files(secrets, folder):
-    paths = folder / "cert.pem", folder / "key.pem"
-    for path, text in zip(paths, secrets.identity(), strict=True):
+def identity_files(secrets, folder, of_etcds_client=False):
+    paths = [folder / f"{part}-{of_etcds_client}.pem" for part in ("cert", "key")]
+    texts = secrets.etcd_client_identity() if of_etcds_client else secrets.identity()
+    for path, text in zip(paths, texts, strict=True):
         path.write_text(text)
     return paths
 
@@ -110,8 +111,8 @@ def test_etcd_wants_a_certificate_that_only_the_full_credential_can_sign(cluster
         connection.request("GET", "/version")
         return connection.getresponse().status
 
-    assert ask(identity_files(secrets, tmp_path)) == 200
-    for files in (None, identity_files(stranger, tmp_path)):
+    assert ask(identity_files(secrets, tmp_path, port == "etcd_port")) == 200
+    for files in (None, identity_files(stranger, tmp_path, port == "etcd_port")):
         with pytest.raises(OSError):
             ask(files)
     assert {path.name for path in (cluster.dir / "read-only/secrets").iterdir()} == {"ca.pem", "read-token"}
@@ -291,9 +292,12 @@ RAY_METHODS = {
 }
 
 
-def test_ray_wants_the_full_token_on_every_port_of_a_cluster_without_tls(start_cluster, stranger):
-    """Although the shell has the token of another Ray."""
-    cluster = start_cluster(1, env={"RAY_AUTH_MODE": "token", "RAY_AUTH_TOKEN": stranger.token})
+@pytest.mark.parametrize("shell_has_another_rays", [False, True])
+def test_ray_wants_the_full_token_on_every_port_of_a_cluster_without_tls(
+    start_cluster, stranger, shell_has_another_rays
+):
+    shell = {"RAY_AUTH_MODE": "token", "RAY_AUTH_TOKEN": stranger.token} if shell_has_another_rays else {}
+    cluster = start_cluster(1, env=shell)
     host, secrets = cluster.config.hosts["host0"], cluster.config.secrets
     own = range(host.port, cluster.config.nodes["node0"].metrics_port + 1)
     ports = {host.head_port: "head", host.raylet_port: "raylet", host.object_port: "objects"}
@@ -418,11 +422,12 @@ def ports_that_admit(cluster, secrets, tokens, folder) -> set[int]:
     ray_kinds = {}
     for host in config.hosts.values():
         ray_kinds |= {host.head_port: "head", host.raylet_port: "raylet", host.object_port: "objects"}
-    context = tls_context(config.secrets.authority, files)
-    context.verify_mode = ssl.CERT_NONE
 
     def admits(port: int, token: str) -> bool:
         if port in etcd_ports | web_ports:
+            is_for_clients = any(port == host.etcd_port for host in config.hosts.values())
+            context = tls_context(config.secrets.authority, identity_files(secrets, folder, is_for_clients))
+            context.verify_mode = ssl.CERT_NONE
             connection = http.client.HTTPSConnection("127.0.0.1", port, context=context, timeout=60)
             connection.request("GET", "/version", headers={"Authorization": f"Bearer {token}"})
             return connection.getresponse().status != 401

@@ -15,7 +15,8 @@ use super::Peer;
 use crate::frame::{FRAME_BYTES_MAX, Frame};
 use crate::{Checksum, Durability, ErrorKind, Name, Result, Scan, Stat, StoreError};
 
-pub const WIRE_VERSION: &str = "1";
+/// It rises with the catalog's format too, so that a client of another format stores nothing.
+pub const WIRE_VERSION: &str = "2";
 pub const VERSION_HEADER: &str = "kestrel-version";
 pub const CLUSTER_HEADER: &str = "kestrel-cluster";
 pub const NODE_HEADER: &str = "kestrel-node";

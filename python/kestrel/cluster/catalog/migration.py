@@ -1,4 +1,4 @@
-"""Brings a catalog of format 1 to format 2 (see `format`). Every node calls it before it joins.
+"""Brings an older catalog to the current format (see `format`). Every node calls it before it joins.
 
 It runs in steps, on whichever node holds the lock. A step makes a list of changes from what two members of etcd
 agree on, so one member's damage never gets a checksum. Each change is a transaction of its own, conditional on the
@@ -14,7 +14,7 @@ from typing import NamedTuple, TypeVar
 
 from kestrel import _native
 from kestrel.cluster.catalog import catalog, keys
-from kestrel.cluster.catalog.format import CURRENT, OLDEST, Format
+from kestrel.cluster.catalog.format import CURRENT, Format
 from kestrel.cluster.catalog.manifest import Batch, Copies, Manifest, Result
 from kestrel.cluster.catalog.records import COMMITTED, PROGRESS, Job
 from kestrel.cluster.errors import Garbled, Inconsistent
@@ -22,6 +22,7 @@ from kestrel.cluster.etcd import (
     Absent,
     Clause,
     Created,
+    Delete,
     Entry,
     Etcd,
     Exists,
@@ -29,10 +30,12 @@ from kestrel.cluster.etcd import (
     Modified,
     Put,
     Session,
+    Unchanged,
     majority,
 )
 from kestrel.cluster.etcd.checksum import Unchecked
 from kestrel.cluster.etcd.members import DESIRED_MEMBERS
+from kestrel.cluster.membership import NODES
 from kestrel.errors import JobFailedError, NotFoundError, UnavailableError
 
 log = logging.getLogger(__name__)
@@ -73,15 +76,36 @@ def migrate(etcd: Etcd, lease_seconds: int) -> None:
 
 def _run_steps(etcd: Etcd, has_lock: Clause) -> None:
     # The first two judge by traces and revisions that the later ones overwrite, so they must not be repeated.
-    steps = (_vouch_for_pins, _write_tombstones, _mark_sealed, _add_checksums)
-    while (found := _agreed(etcd, Format.read)).version == OLDEST:
-        is_last = found.steps_done == len(steps) - 1
-        reached = Format(CURRENT) if is_last else Format(OLDEST, found.steps_done + 1)
-        for when, then in (*steps[found.steps_done](etcd), _Change([], [reached.put()])):
+    steps_from = {
+        1: (_vouch_for_pins, _write_tombstones, _mark_sealed, _add_checksums),
+        2: (_drop_summaries,),
+    }
+    is_alone = _no_earlier_node(etcd)
+    while (found := _agreed(etcd, Format.read)).version < CURRENT:
+        steps, done = steps_from[found.version], found.steps_done + 1
+        reached = Format(found.version + 1) if done == len(steps) else Format(found.version, done)
+        for when, then in (*steps[found.steps_done](etcd), _Change([is_alone], [reached.put()])):
             _native.failpoint("migration.before_write")
             if not etcd.txn([has_lock, *when], then).succeeded:
                 raise UnavailableError("the catalog changed while it was being migrated")
     log.info("the catalog has format %d", CURRENT)
+
+
+def _no_earlier_node(etcd: Etcd) -> Clause:
+    """Holds until a node joins. One of an earlier release reads the format only then, and would otherwise go on."""
+    outcome = catalog.read(etcd, [Get(NODES, prefix=True)])
+    if old := [
+        each.key.removeprefix(NODES) for each in outcome.reads[0] if each.value.get("format") != CURRENT
+    ]:
+        raise UnavailableError(
+            f"{', '.join(old[:5])} may still run an earlier release: stop every host that does"
+        )
+    return Unchanged(NODES, outcome.revision)
+
+
+def _drop_summaries(_: Etcd) -> list[_Change]:
+    """They are only a cache, and one that 0.4 wrote lacks its dataset's model."""
+    return [_Change([], [Delete(keys.summary(""), prefix=True)])]
 
 
 def _agreed(etcd: Etcd, read: Callable[[Etcd], Answer]) -> Answer:

@@ -17,6 +17,7 @@ from functools import partial
 from typing import Any, NamedTuple, Self, TypeVar
 
 from kestrel import _native
+from kestrel.cluster import schema
 from kestrel.cluster.errors import Garbled, Rejected, Restored, Unknown
 from kestrel.cluster.etcd import checksum, majority, parts
 from kestrel.cluster.etcd.fence import RESTORED, Fence, admits
@@ -178,6 +179,9 @@ class Etcd:
         #: Set while it reads for a vote.
         self.ballot: majority.Ballot | None = None
         self._skips_garbled = False
+        #: The revision at which the catalog's format was written, when it was last found to be one that this release
+        #: may use. Copies of this client share it.
+        self._format_revision = [0]
 
     def anew(self) -> Self:
         """A client on the same connection, for an operation that begins now."""
@@ -291,7 +295,7 @@ class Etcd:
                 raise Unknown(f"the write of {largest.key} took too long; try again")
             return outcome
         if not (fence := self._fence):
-            return self._send(when, then, otherwise, idempotent, fast)
+            return self._in_format(when, then, otherwise, idempotent, fast)
         deadline, which = time.monotonic() + self.patience, Get(RESTORED, prefix=True)
         while True:
             seen = fence.seen()
@@ -299,7 +303,7 @@ class Etcd:
                 seen = max(seen, self._generation.number or 0)  # The fence's disk may have failed.
                 self._generation.check(seen)
             guard = Exists(f"{RESTORED}{seen}") if seen else Absent(RESTORED, prefix=True)
-            outcome = self._send([guard, *when], then, [which, *otherwise], idempotent, fast)
+            outcome = self._in_format([guard, *when], then, [which, *otherwise], idempotent, fast)
             if outcome.succeeded or not outcome.reads:  # No reads: a comparison after the guard failed.
                 break
             generation = max((entry.value for entry in outcome.reads[0]), default=0)
@@ -326,6 +330,32 @@ class Etcd:
             return None
         largest = max(clauses, key=lambda clause: len(clause.text))
         return largest if len(largest.text) > _REQUEST_BYTES else None
+
+    def _in_format(
+        self,
+        when: Sequence[Clause],
+        then: Sequence[Clause],
+        otherwise: Sequence[Clause],
+        idempotent: bool,
+        fast: bool,
+    ) -> Outcome:
+        """Sends the transaction so that it does nothing to a catalog of a later format, and raises `ConfigError` for one."""
+        which = Get(schema.FORMAT_KEY, keys_only=True)
+        while True:
+            (known,) = self._format_revision
+            outcome = self._send(
+                [Modified(which.key, known), *when], then, [which, *otherwise], idempotent, fast
+            )
+            if outcome.succeeded or not outcome.reads:  # No reads: a comparison after the first failed.
+                return outcome
+            if (now := max((entry.modified for entry in outcome.reads[0]), default=0)) == known:
+                return outcome._replace(reads=outcome.reads[1:])
+            # Damage to this one record must not stop the whole cluster.
+            with contextlib.suppress(Garbled, KeyError):
+                for entry in self._send([], [Get(which.key)], [], True, fast).reads[0]:
+                    schema.require_readable(entry.value["version"])
+                    now = entry.modified
+            self._format_revision[:] = [now]
 
     def _send(
         self,

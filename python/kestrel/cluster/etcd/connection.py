@@ -198,7 +198,7 @@ def _member_client(config: Config, host: Host, elder: _native.EtcdClient) -> _na
 
 def connect_urls(config: Config, urls: list[str], patience: float, fence: Fence | None = None) -> Etcd:
     """A client of servers that hold this cluster's certificates, whichever generation they are of."""
-    tls = config.secrets.authority, *config.secrets.identity()
+    tls = config.secrets.authority, *config.secrets.etcd_client_identity()
     try:
         client = _native.EtcdClient(urls, tls, lease_for_size(config))
     except ValueError as error:

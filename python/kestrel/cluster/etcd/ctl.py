@@ -19,7 +19,7 @@ def etcdctl(config: Config, hosts: Sequence[str], arguments: Sequence[str], **op
 def etcdctl_at(config: Config, urls: Sequence[str], arguments: Sequence[str], **options):
     """The same, against any servers that hold this cluster's certificates."""
     flags = {"endpoints": ",".join(urls)}
-    texts = config.secrets.authority, *config.secrets.identity()
+    texts = config.secrets.authority, *config.secrets.etcd_client_identity()
     with ScratchFolder() as private:
         for name, text in zip(("cacert", "cert", "key"), texts, strict=True):
             flags[name] = Path(private, name)

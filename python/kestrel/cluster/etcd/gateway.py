@@ -77,7 +77,8 @@ class Gateway(Etcd):
         self._config = config
         self._hosts = config.control_hosts
 
-    def _send(self, when, then, otherwise, idempotent, fast):
+    def _in_format(self, when, then, otherwise, *_):
+        """The host compares the format."""
         return _outcome(self._post(PATH, json.dumps([when, then, otherwise])))
 
     def alarms(self) -> list[str]:
@@ -137,7 +138,7 @@ class _Relay(Etcd):
         self._generation = etcd._generation
         self._config, self._host, self._via = config, host, config.hosts[via]
 
-    def _send(self, when, then, otherwise, idempotent, fast):
+    def _in_format(self, when, then, otherwise, *_):
         body = f"{self._host}\n{json.dumps([when, then, otherwise])}"
         reply = web.ask(self._config, self._via, MEMBER_PATH, body, _RELAY_SECONDS)
         member, _, found = reply.partition("\n")

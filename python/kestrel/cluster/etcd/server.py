@@ -12,6 +12,7 @@ from kestrel.cluster.errors import ConfigError
 from kestrel.cluster.etcd.connection import OWN_REQUEST_BYTES_MAX
 from kestrel.cluster.etcd.version import Version
 from kestrel.cluster.processes import ProcessRegistry, as_flags, environment
+from kestrel.core.files import write_private
 
 SERVER_ENV = {"GOMAXPROCS": "4", "NO_PROXY": "*", "no_proxy": "*"}
 #: The options of a server that has no peers and a port that nobody knows, and that elects itself at once.
@@ -127,4 +128,6 @@ def server_command(registry: ProcessRegistry, options: dict[str, object]) -> lis
     }
     for name, path in zip(("trusted-ca", "cert", "key"), registry.certificate_files("etcd"), strict=True):
         usual |= {f"{name}-file": path, f"peer-{name}-file": path}
+    usual["trusted-ca-file"] = clients = registry.folder / "etcd-clients-ca.pem"
+    write_private(clients, registry.config.secrets.etcd_clients_authority())
     return [find_binary(registry.config), *server_flags(registry.config), *as_flags(usual | options)]

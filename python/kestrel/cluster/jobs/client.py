@@ -202,8 +202,7 @@ def follow(
         owner, _, _ = replacement.read_both(etcd, owner_id)
         if not owner or owner.pinned > job.pinned:
             raise JobFailedError(f"job {owner_id} was deleted") from None
-        # A coordinator of an earlier release may have made a mere remake of it, which is then withdrawn.
-        if job.is_afresh and (owner.settled_by != job.pinned or owner.folder == job.replaces):
+        if job.is_afresh and owner.settled_by != job.pinned:
             stays = f"; job {owner_id} keeps its earlier result" * (owner.folder == job.replaces)
             raise JobFailedError(f"{ending}{stays}") from None
         if owner.settled_by != job.pinned:

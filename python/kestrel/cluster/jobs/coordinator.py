@@ -14,7 +14,6 @@ import threading
 import time
 from functools import partial
 
-from kestrel import _native
 from kestrel.cluster.actors import Workers
 from kestrel.cluster.catalog import records
 from kestrel.cluster.catalog.records import COORDINATOR, FORECASTS, JOBS, Job
@@ -48,7 +47,7 @@ def serve(context: Context) -> None:
     if context.node.host not in [host.name for host in context.config.control_hosts]:
         context.stop.wait()
         return
-    candidate = {"node": context.node.name, "pid": os.getpid(), "task_format": _native.TASK_FORMAT}
+    candidate = {"node": context.node.name, "pid": os.getpid()}
     elected = threading.Event()
     mates = {node.name for node in context.config.nodes_on(context.node.host)}
 

@@ -8,7 +8,6 @@ from collections.abc import Callable, Collection, Mapping
 from functools import partial
 from typing import Any
 
-from kestrel import _native
 from kestrel.cluster.config import Config, Host
 from kestrel.cluster.context import Context
 from kestrel.cluster.etcd import Entry, Get
@@ -168,6 +167,4 @@ def spared(context: Context, nodes: Collection[LiveNode]) -> set[str]:
         member.host: member.name for member, _ in nodes if member.host in hosts and not member.spare_cores
     }
     busy = set((by_host | {context.node.host: context.node.name}).values())
-    # Early in an upgrade, they may be all that run the coordinator's release.
-    peers = {member.name for member, _ in nodes if member.task_format == _native.TASK_FORMAT}
-    return busy if peers - busy else set()
+    return busy if {member.name for member, _ in nodes} - busy else set()

@@ -16,7 +16,7 @@ from kestrel._native import StoreClient
 from kestrel.cluster import membership
 from kestrel.cluster.catalog import catalog, datasets, keys, records
 from kestrel.cluster.catalog.manifest import is_shard
-from kestrel.cluster.catalog.records import COORDINATOR, JOBS, Job
+from kestrel.cluster.catalog.records import JOBS, Job
 from kestrel.cluster.copy_check import ONE_COPY, Finding, Verdict, check_folder
 from kestrel.cluster.errors import Garbled, Unknown
 from kestrel.cluster.etcd import Clause, Etcd, Get
@@ -228,11 +228,6 @@ class _Attempt:
 
     def _queue(self, job: Job, remakes_from: list[str] | None = None) -> Job | None:
         request = self._request
-        if not remakes_from and (seat := self._etcd.get(COORDINATOR)) and "task_format" not in seat.value:
-            raise UnavailableError(
-                f"the coordinator runs an earlier release, which cannot replace the result of job {job.id}: "
-                "upgrade a control host, and run it again"
-            )
         again = Job(
             job.id + replacement.SUFFIX,
             job.dataset,
