@@ -41,6 +41,7 @@ Each entry records one decision: the problem, the options with their numbers, th
 | [equal-work](equal-work.md) | Can the plan even out the regions, and why was its forecast low? | Charge each region for its own crossings, and keep the probes out of the descent. | By counts and a model. |
 | [one-region-for-each-node](one-region-for-each-node.md) | How is connected data cut for 400 nodes? | By one diagram, whose walls move to where few balls cross. | Yes, but [forecast](forecast.md) replaced its model of bytes. |
 | [plans-for-queries](plans-for-queries.md) | How is a job of queries planned for any kind of day? | By probes that are drawn from the queries, with parts counted for each region. | Yes. |
+| [queries-by-sketch](queries-by-sketch.md) | How can a day far from the past keep the limit on all its nodes? | Its queries go through the sketch exchange, as segments that nobody searches. | Yes. |
 | [knots](knots.md) | How can a new bot leave no straggler? | The plan carries the points nearest to it, and shards answer from those. | Yes. |
 | [forecast-on-spoilt-data](forecast-on-spoilt-data.md) | How is replication forecast with outliers and sentinels? | By counting what wide balls cost, with a margin for the measured error. | Yes. |
 
