@@ -344,6 +344,9 @@ The entries go by component. Within each, those that lost data, gave a wrong ans
 - **Wrong answer:** [A retry answered from a batch that had been dropped](retry-answered-from-a-dropped-batch.md)
 - **Wrong answer:** [An earlier release's job could not be finished, and ingests starved a submission](earlier-jobs-refused.md)
 - **Wrong answer:** [In an upgrade, `--afresh` exited with 0 and left the old result](afresh-passed-for-a-remake.md)
+- [A job that began while no store answered failed with "a bug in the coordinator"](job-began-while-no-store-answered.md)
+- [One failed write of its label failed a finished job, and deleted its work](one-refused-label-failed-a-job.md)
+- [A job that began during a cold start was sized for the control hosts alone](job-was-sized-for-the-first-hosts.md)
 - [`--without` took seconds for each batch](without-went-batch-by-batch.md)
 - [One long list for `--without` stopped a cluster for good](long-list-stopped-the-cluster.md)
 - [One full disk discarded a stopped job's work on every host](one-full-disk-discarded-a-job.md)
@@ -403,6 +406,7 @@ The entries go by component. Within each, those that lost data, gave a wrong ans
 
 ## Stores, repair, notice and `drain`
 
+- [`drain` waited for jobs that had nothing to do with the node](drain-waited-for-jobs-in-vain.md)
 - [A moment without threads ended a node's repair for good](panic-ended-a-background-loop.md)
 - **Lost data:** [Hosts with notice left with their last copies during a restore](notice-during-a-restore.md)
 - **Lost data:** [Both copies lay in one rack while the hosts' files differed](both-copies-in-one-rack.md)
@@ -446,6 +450,7 @@ The entries go by component. Within each, those that lost data, gave a wrong ans
 - **Security:** [A stranger who took a host's folder in `/tmp` could have any process killed, or get a key](run-folder-taken.md)
 - **Security:** [Ray's start made a host's folder again, open to all](run-folder-made-open.md)
 - **Security:** [A revoked key stopped a machine, which then asked for the new one](revoked-key-stopped-a-machine.md)
+- [A job that failed behind twenty later ones raised no alert](failed-job-raised-no-alert.md)
 - [A coordinator went on with the files that another release's tasks had written](takeover-across-releases.md)
 - [The loss of a rack shut out clients behind a firewall](lost-rack-shut-clients-out.md)
 - [Five hosts in three racks stopped when a rack of two was lost](rack-of-two-stopped-five-hosts.md)
@@ -508,6 +513,7 @@ The entries go by component. Within each, those that lost data, gave a wrong ans
 
 ## Backups, restores and orphans
 
+- **Lost data:** [Restoring the latest backup deleted a batch that an older one had brought back](latest-backup-deleted-a-revived-batch.md)
 - **Lost data:** [A second adoption advised dropping the only copy](second-adoption-advised-a-drop.md)
 - **Lost data:** [Full disks forgot the hosts that were added](full-disks-forgot-added-hosts.md)
 - **Lost data:** [A remake let go of the batch that an adopted result held](remake-lost-the-pin.md)

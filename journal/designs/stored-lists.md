@@ -40,4 +40,10 @@ A remark beside a card, or a last digit of 0, changes that hash. For those the c
 A job must be slower to refuse than `--exclude` is, or an old frozen card would stop every night. So a part of a value counts only if it has a digit and stands apart, or beside a word: `A1011-2` is not taken for `A1011`.
 And zeroed numbers count only if a hundredth of them have a twin. Among 100 million random numbers of 16 digits, a list of two million would otherwise meet one by chance on about one night in five (an estimate).
 
+That was not slow enough. A tester gave 200 frozen cards without rows to three ordinary ways of numbering, and each was refused: `A48-2` beside the account `A482`, serial numbers of 16 digits, and serial numbers in base 62.
+Where cards are dense, nearly every absent one has a twin. So a suspect is now held against a sample of the column, which is fetched only then. It passes if it has the marks, the length and the letter cases of some card there,
+or if it ends in 0 and the sample has two cards that differ only in their last digit.
+
+No twin is sought for zeroed numbers of over 16 digits, or in decimals. Such a list is refused if most of its long numbers are zeroed, and none of those matches.
+
 What a job lets pass, `--exclude` and the night still refuse if that card would be listed.

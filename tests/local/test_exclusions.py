@@ -369,3 +369,5 @@ def test_new_since_ranks_the_earlier_result_with_the_same_exclusions(result):
     ids = kestrel.outliers(result)["id"].to_pylist()
     listed = kestrel.outliers(result, 3, exclude={"card": iter(ids[:2])}, new_since=result)
     assert listed["id"].to_pylist() == ids[5:8]
+    after_freezing_its_list = kestrel.outliers(result, 3, exclude={"card": ids[:3]}, new_since=result)
+    assert after_freezing_its_list["id"].to_pylist() == ids[3:6]

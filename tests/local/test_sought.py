@@ -77,3 +77,27 @@ def test_zeroed_numbers_are_refused_unless_chance_explains_their_twins():
     cards, gone = pa.array([LONG + 7]), [LONG + 1000 * number for number in range(1, 500)]
     assert sought_among(cards, [LONG, *gone[:5]])[0].near_miss().twin == str(LONG + 7)
     assert not sought_among(cards, [LONG, *gone])[0].near_miss()
+
+
+@pytest.mark.parametrize(
+    ("cards", "gone"),
+    [
+        (["A482", "A17-2"], "A48-2"),
+        (["k4Ab", "k9zZ"], "k4aB"),
+        ([str(LONG + each) for each in (7, 21, 22)], str(LONG)),
+    ],
+)
+def test_a_card_in_the_usual_format_is_no_slip_among_dense_ones(cards, gone):
+    sought, _ = sought_among(pa.array(cards), [gone])
+    assert sought.near_miss() and not sought.near_miss(lambda: cards)
+    assert sought_among(pa.array(cards), [f"{cards[0]} "])[0].near_miss(lambda: cards)
+
+
+@pytest.mark.parametrize(
+    ("digits", "kind"), [(19, pa.string()), (19, pa.int64()), (16, pa.decimal128(20, 0))]
+)
+def test_a_list_that_is_zeroed_throughout_is_noticed_where_no_twin_is_sought(digits, kind):
+    cards = [6 * 10 ** (digits - 1) + 123457 * number for number in range(1, 9)]
+    zeroed = [str(card)[:15].ljust(digits, "0") for card in cards]
+    assert sought_among(pa.array(cards).cast(kind), zeroed)[0].zeroed_beyond_guessing() == zeroed[0]
+    assert not sought_among(pa.array(cards).cast(kind), [*cards, zeroed[0]])[0].zeroed_beyond_guessing()

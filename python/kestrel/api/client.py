@@ -16,6 +16,7 @@ from kestrel.cluster.storage import ingest
 from kestrel.cluster.storage.drop import drop
 from kestrel.cluster.storage.feed import EMPTY_FEED, Feed, ingest_feed
 from kestrel.cluster.storage.results import JobResult
+from kestrel.core.floats import with_default_floats
 from kestrel.core.options import JobOptions
 from kestrel.errors import InputError, JobFailedError
 from kestrel.io import inputs
@@ -54,6 +55,7 @@ class Client:
     def __repr__(self) -> str:
         return f"<Client of {self._config.path}>"
 
+    @with_default_floats
     def ingest(
         self,
         dataset: str,
@@ -110,7 +112,7 @@ class Client:
         rejects = Rejects(reject_to, max_rejects, warnings.warn) if reject_to else None
         feed = Feed(dataset, batch, paths, reading, inputs.names_in(keep), rejects, first_id, model)
         if not (answer := ingest_feed(self._config, self._etcd, feed, add)):
-            warnings.warn(EMPTY_FEED, stacklevel=2)
+            warnings.warn(EMPTY_FEED, stacklevel=3)
         return answer and answer.batch
 
     def datasets(self) -> list[datasets.Dataset]:

@@ -27,7 +27,7 @@ from kestrel.core.system import Process
 from kestrel.errors import UnavailableError
 
 _JOB_STATES = (records.QUEUED, records.RUNNING, records.COMMITTED, records.FAILED, records.CANCELLED)
-#: Each job has series of its own, so only those that are active and this many of the latest are shown.
+#: Each job has series of its own, so only those that are active and this many of the latest in each state are shown.
 _JOBS_SHOWN = 20
 
 
@@ -170,8 +170,11 @@ def cluster_metrics(config: Config, etcd: Etcd) -> str:
     for dataset, time in {dataset: time for time, dataset in commits}.items():
         meaning = "When the dataset's latest result committed, in Unix time."
         page.add("last_commit_timestamp_seconds", meaning, time, dataset=dataset)
+    # A job that is run again is submitted anew. Each state has its own latest, so that commits hide no failure.
+    latest = sorted(jobs, key=lambda job: job["submitted"])
+    shown = [job for each in _JOB_STATES for job in [j for j in latest if j["state"] == each][-_JOBS_SHOWN:]]
     for job in jobs:
-        if job in jobs[-_JOBS_SHOWN:] or job["state"] in (records.QUEUED, records.RUNNING):
+        if job in shown or job["state"] in records.ACTIVE:
             # Prometheus keeps the label `job` for itself.
             labels = {"job_id": job["id"], "dataset": job["dataset"]}
             for each in _JOB_STATES:

@@ -22,6 +22,7 @@ from kestrel.cluster.restore import completeness, gate
 from kestrel.cluster.storage.results import JobResult
 from kestrel.core import extras
 from kestrel.core.batch_order import date_of
+from kestrel.core.floats import with_default_floats
 from kestrel.errors import InputError, JobFailedError, KestrelError, StorageError, UnavailableError
 from kestrel.nightly import calendar, coverage, lists, searches
 from kestrel.nightly.clock import Clock
@@ -43,6 +44,7 @@ class Voice(NamedTuple):
     show: Callable[[str], None] = lambda _: None
 
 
+@with_default_floats
 def night(
     day: date | str | None = None,
     config: str | os.PathLike[str] = "night.toml",

@@ -94,6 +94,34 @@ def is_zeroed(text: str) -> bool:
     return bool(_ZEROED.fullmatch(text))
 
 
+def is_long_number(text: str) -> bool:
+    """Whether it has more digits than a spreadsheet keeps."""
+    return len(text) > _DIGITS_KEPT and text.isdecimal()
+
+
+def unexplained(misses: Sequence[NearMiss], usual: Collection[str]) -> list[NearMiss]:
+    """Leaves out those that could well be cards of their own, to judge by a sample of the column.
+
+    Where cards are dense, nearly any absent one resembles another. Its format then tells it from a slip, and no digit does.
+    """
+    formats, letters = set(map(_outline, usual)), "".join(usual)
+    has_upper, has_lower = letters != letters.lower(), letters != letters.upper()
+    starts = [text[:-1] for text in usual if is_long_number(text)]
+    is_dense = len(set(starts)) < len(starts)
+
+    def could_be_a_card(miss: NearMiss) -> bool:
+        text = as_text(miss.value)
+        has_usual_case = (has_upper or text == text.lower()) and (has_lower or text == text.upper())
+        return is_dense if miss.is_zeroed else has_usual_case and _outline(text) in formats
+
+    return [miss for miss in misses if not could_be_a_card(miss)]
+
+
+def _outline(text: str) -> str:
+    """Its marks and spaces, with `x` for each letter or digit."""
+    return re.sub(r"[^\W_]", "x", text)
+
+
 def siblings(number: str) -> list[str]:
     """The numbers that differ from it in the last digit, and itself."""
     return [f"{number[:-1]}{digit}" for digit in range(10)]
@@ -114,7 +142,7 @@ def near_misses(column: str, values: Sequence[Any], others: pa.ChunkedArray) -> 
     """Those of a column's `values` that resemble one of `others`. Some point may have such a value too: see `first_true`."""
     kind, shown = others.type, texts(pa.chunked_array([comparable(others).unique()]))
     found = []
-    numbers = (text for text in shown if len(text) > _DIGITS_KEPT and text.isdecimal())
+    numbers = (text for text in shown if is_long_number(text))
     if by_start := {text[:_DIGITS_KEPT].ljust(len(text), "0"): text for text in numbers}:
         twins = ((value, by_start.get(as_text(value).strip())) for value in values)
         found = [NearMiss(value, twin, is_zeroed=True) for value, twin in twins if twin]

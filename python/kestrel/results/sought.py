@@ -1,6 +1,6 @@
 """Picks the rows that have any of a user's values out of a whole dataset, and notices values that only resemble a row's."""
 
-from collections.abc import Sequence
+from collections.abc import Callable, Collection, Sequence
 from typing import Any
 
 import numpy as np
@@ -18,6 +18,8 @@ _GUESSED_MAX = 1 << 13
 #: Among a hundred million cards, a few have the first digits of an unrelated one. So at least this share of the values
 #: that a spreadsheet could have made must have such a twin.
 _ZEROED_SHARE_MIN = 0.01
+#: Without twins, the values must have so many zeros beyond a spreadsheet's digits. Chance gives them once in 10,000.
+_ZEROS_MIN = 4
 
 
 class Sought:
@@ -82,8 +84,25 @@ class Sought:
         """How many of the values the rows so far have."""
         return len(pa.chunked_array(self._matched).unique()) if self._matched else 0
 
-    def near_miss(self) -> NearMiss | None:
-        """Once it has seen all the rows: a value that none has, and that resembles the value of one which stays."""
+    def zeroed_beyond_guessing(self) -> str | None:
+        """Once it has seen all the rows: a value that a spreadsheet has plainly zeroed, where no twin was looked for.
+
+        It does that to every long number of a file, and leaves too many digits of 0 for chance.
+        """
+        numbers = list(filter(resemblance.is_long_number, self._texts.to_pylist()))
+        zeroed = [
+            text for text in numbers if resemblance.is_zeroed(text) and (len(text) > 16 or not self._zeroed)
+        ]
+        if 2 * len(zeroed) <= len(numbers) or sum(len(text) - 15 for text in zeroed) < _ZEROS_MIN:
+            return None
+        matched = texts(pa.chunked_array(self._matched)) if self._matched else []
+        return zeroed[0] if self._column != "id" and set(zeroed).isdisjoint(matched) else None
+
+    def near_miss(self, usual: Callable[[], Collection[str]] = tuple) -> NearMiss | None:
+        """Once it has seen all the rows: a value that none has, and that resembles the value of one which stays.
+
+        `usual` gives some of the column's distinct values.
+        """
         if not any(map(len, self._similar)) or self._kind == pa.uuid():
             return None
         similar = pa.chunked_array(self._similar).unique()
@@ -103,4 +122,6 @@ class Sought:
             seen = pa.table({self._column: pa.chunked_array([*self._matched, similar])})
             return texts(Filter([Condition(self._column, "=", some)]).passing(seen)[self._column])
 
-        return resemblance.first_true(suspects, among_rows)
+        return resemblance.first_true(
+            resemblance.unexplained(suspects, usual()) if suspects else [], among_rows
+        )

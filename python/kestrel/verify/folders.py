@@ -4,7 +4,6 @@ import contextlib
 import dataclasses
 import json
 import os
-import tempfile
 import threading
 from collections import defaultdict
 from collections.abc import Iterator, Sequence
@@ -18,6 +17,7 @@ import pyarrow.parquet as pq
 
 from kestrel.core.options import SCORINGS
 from kestrel.core.parallel import in_parallel
+from kestrel.core.scratch_folder import ScratchFolder
 from kestrel.errors import InputError, NotFoundError, WrongResultError
 from kestrel.io import drift, file_order, kept_files, keys
 from kestrel.io.columns import find, in_order_of, of_ids, of_kept, typed_as
@@ -331,7 +331,7 @@ def check_folder(
     elif needs_links:
         claims = dataclasses.replace(claims, k=verdict.k)
         searched = [_Prepared(piece, claims.metric, report.get("precision") != "float64") for piece in points]
-        with naming_ids(claims.is_signed), tempfile.TemporaryDirectory(prefix="kestrel-") as folder:
+        with naming_ids(claims.is_signed), ScratchFolder() as folder:
             searched, scored = as_scored(searched, results, claims)
             check_links(scored, verdict.k, verdict.scoring, claims.metric, spread, LocalScratch(folder))
             if claims.scoring and report.get("score_definition", 1) >= DEFINITION_MIN:

@@ -18,7 +18,7 @@ from kestrel.cluster.catalog.copies import meet_the_rule
 from kestrel.cluster.catalog.manifest import DurableFile, Result, Snapshot, sign_conflict
 from kestrel.cluster.catalog.records import Job
 from kestrel.cluster.context import Context
-from kestrel.cluster.errors import Garbled
+from kestrel.cluster.errors import Garbled, Outage
 from kestrel.cluster.etcd import Clause, Entry, Get, Leadership, Modified, Put, request_bytes_max
 from kestrel.cluster.jobs import disk_room, lost_input, question, replacement, resumption, sizing, staffing
 from kestrel.cluster.jobs.client import queue_writes
@@ -32,7 +32,7 @@ from kestrel.cluster.jobs.repeated_keys import RepeatedKey, TurnEnded, refuse_re
 from kestrel.cluster.redundancy import Redundancy
 from kestrel.cluster.restore import completeness, labels
 from kestrel.core.result_format import id_of, with_id_type
-from kestrel.errors import JobFailedError, KestrelError
+from kestrel.errors import JobFailedError, KestrelError, StorageError
 from kestrel.runtime.driver import (
     ATTEMPTS_PER_TURN,
     Driver,
@@ -52,6 +52,7 @@ log = logging.getLogger(__name__)
 _BARREN_TURNS_MAX = 16
 #: How often a job that stands still asks whether repair has moved its shards.
 _RELOCATE_SECONDS = 2.0
+_LABEL_TRIES = 4
 #: The options that only the coordinator reads.
 _CHOICES_OF_ROWS = "queries_batch", "without"
 
@@ -76,7 +77,7 @@ class Execution:
         if is_takeover and not self._etcd.txn(self._guards(job)).succeeded:
             return  # Old news: most often this very coordinator has just ended it.
         if not is_takeover:
-            staffing.wait_for_workers(self._detector, self._context.config.period_scale, lambda: is_over(job))
+            staffing.wait_for_workers(self._context, self._detector, lambda: is_over(job))
         _check_options(job.options)
         job, snapshot = question.borne_out(self._etcd, job, self._snapshot(job.dataset, job.id))
         _check_question(job, snapshot)
@@ -261,7 +262,7 @@ class Execution:
             **sizes_of(snapshot),
             "worker_disk_bytes": room.available if room else None,
         } | ({"has_negative_ids": True} if snapshot.has_negative_ids else {})
-        return sizing.sized_for(spec, members or [self._context.node])
+        return sizing.sized_for(spec, members or list(self._context.membership.members().values()))
 
     def _members(self, excluded: Excluded) -> list[Member]:
         return [
@@ -388,7 +389,7 @@ class Execution:
             owner, result, files, report, request_bytes_max(self._context.config)
         )
         writes = replacement.keeping_the_pin(owner, job, writes)
-        labels.store_label(self._detector.store, self._etcd, job.folder, writes)
+        self._store_label(job, writes)
         _native.failpoint("commit.before")
         keepers = secure_kept_columns(self._context, store, snapshot, is_over)
         if keepers is None:
@@ -403,6 +404,17 @@ class Execution:
         log.info("job %s: %s", job.id, "committed" if is_committed else "the commit was refused")
         if not is_committed:
             wait_for_hosts_that_stay(self._context, self._detector, is_over)
+
+    def _store_label(self, job: Job, writes: list[Clause]) -> None:
+        """The rule may need every host. A disk that refuses for good fails the job, whose work is then kept."""
+        _native.failpoint("commit.before_label")
+        for tries_left in reversed(range(_LABEL_TRIES)):
+            try:
+                return labels.store_label(self._detector.store, self._etcd, job.folder, writes)
+            except StorageError as error:
+                if not tries_left:
+                    raise Outage(str(error)) from None
+                self._context.stop.wait(1)
 
     def fail(self, job: Job, reason: str, *, unpins: bool = False, suspends: bool = False) -> None:
         """Records why the job failed, and gives its folder up to garbage collection, or `suspends` it."""

@@ -19,6 +19,7 @@ from kestrel.cluster.storage.scans import NUMBERS_MAX, Held, Scanned, key, packe
 from kestrel.cluster.storage.stored_batches import table_in
 from kestrel.core.parallel import in_parallel
 from kestrel.core.result_format import wide_id_type
+from kestrel.core.text import texts
 from kestrel.errors import InputError, JobFailedError
 from kestrel.io.drift import parse_type, piece_in
 from kestrel.io.kept import joinable
@@ -30,6 +31,8 @@ Place = tuple[Batch, DurableFile]
 #: Small answers are gathered up to this many rows, since each test of them hashes the whole list.
 _ROWS_AT_ONCE = 1 << 21
 _BATCHES_AT_ONCE, _FILES_AT_ONCE = 16, 4
+#: A value that resembles a card is held against this many rows of each of this many batches.
+_ROWS_SAMPLED, _BATCHES_SAMPLED = 1 << 15, 8
 
 
 class Listed:
@@ -63,13 +66,30 @@ class Listed:
                         ids[numbers[start]].append(run)
             except InputError as error:
                 raise JobFailedError(f"--without: {error}") from None
-            if self._is_new and (miss := sought.near_miss()):
-                raise JobFailedError(
-                    f"{MISSPELT}no point has {miss.value!r} for its {name}, but some have {miss.twin!r}, which {REMEDY}"
-                )
+            if self._is_new:
+                self._refuse_slips(name, sought)
             self.matches[name] = {"values": len(values), "matched": sought.matched()}
         for found in in_parallel(lambda item: self._in_batch(*item), ids.items(), _BATCHES_AT_ONCE):
             yield from found
+
+    def _refuse_slips(self, name: str, sought: Sought) -> None:
+        def usual() -> set[str]:
+            batches, values = self._snapshot.batches, set[str]()
+            for batch in batches[:: 1 + len(batches) // _BATCHES_SAMPLED]:
+                folder = self._reader.folder(batch)
+                file = next(file for file in folder.files if not is_shard(file))
+                values.update(texts(self._reader.table(batch, folder, file, [name])[name][:_ROWS_SAMPLED]))
+            return values
+
+        if miss := sought.near_miss(usual):
+            raise JobFailedError(
+                f"{MISSPELT}no point has {miss.value!r} for its {name}, but some have {miss.twin!r}, which {REMEDY}"
+            )
+        if zeroed := sought.zeroed_beyond_guessing():
+            raise JobFailedError(
+                f"{MISSPELT}no point has {zeroed!r} for its {name}, and a spreadsheet seems to have made the last "
+                "digits of the values 0; save that column as text"
+            )
 
     def _in_batch(self, number: int, ids: list[np.ndarray]) -> list[tuple[Batch, DurableFile, np.ndarray]]:
         """Another batch may have the same id for a row that stays, so each is asked only for its own."""

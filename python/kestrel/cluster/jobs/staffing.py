@@ -8,6 +8,8 @@ from collections.abc import Callable, Collection, Mapping
 from functools import partial
 from typing import Any
 
+from kestrel import _native
+from kestrel.cluster.catalog import catalog
 from kestrel.cluster.config import Config, Host
 from kestrel.cluster.context import Context
 from kestrel.cluster.etcd import Entry, Get
@@ -25,6 +27,8 @@ _HOSTS_FOR_A_WHOLE_CORE = 90
 #: A job that waits for workers begins once none has joined for the first of these times, and after the second in any case.
 #: A large cluster stretches both.
 _LULL_SECONDS, _WAIT_SECONDS_MAX = 5, 50
+#: The lull while most nodes have yet to join.
+_BOOT_SECONDS = 20
 #: Once this share of the nodes has a worker, the last few get only a small cluster's lull.
 _NEARLY_ALL = 0.9
 #: How long a job that is taken over waits for most of its workers.
@@ -36,25 +40,34 @@ _PING_SECONDS = 1.0
 _HEAD_SECONDS_MAX = 10.0
 
 
-def wait_for_workers(detector: FailureDetector, period_scale: float, is_over: Callable[[], bool]) -> None:
-    """Returns at once unless most live nodes lack a worker. The first few would otherwise fetch everyone's shards."""
+def wait_for_workers(context: Context, detector: FailureDetector, is_over: Callable[[], bool]) -> None:
+    """Returns at once unless most nodes lack a worker. A job would be sized for the first few, who would fetch all shards.
+
+    After a stop the control hosts come first. So where there are others, nodes that have yet to join count too.
+    """
+    config, scale = context.config, context.config.period_scale
+    has_others = len(config.hosts) > len(config.control_hosts)
+    expected = len(config.nodes.keys() - catalog.draining(context.etcd)) if has_others else 0
 
     def count() -> tuple[int, int]:
         nodes = detector.live_nodes().values()
         return sum(live.actor is not None for live in nodes), len(nodes)
 
     most, nodes = count()
-    if 2 * most >= nodes:
+    if 2 * most >= max(nodes, expected):
         return
+    _native.failpoint("job.awaits_workers")
     began = last_join = time.monotonic()
-    while not is_over() and (now := time.monotonic()) - began < _WAIT_SECONDS_MAX * period_scale:
+    while not is_over() and (now := time.monotonic()) - began < _WAIT_SECONDS_MAX * scale:
         workers, nodes = count()
         if workers > most:
             most, last_join = workers, now
-        lull = _LULL_SECONDS * (1 if workers >= _NEARLY_ALL * nodes else period_scale)
-        if workers == nodes or now - last_join > lull:
+        lull = _LULL_SECONDS * (1 if workers >= _NEARLY_ALL * max(nodes, expected) else scale)
+        if workers >= max(nodes, expected) or now - last_join > max(
+            lull, _BOOT_SECONDS * (2 * nodes < expected)
+        ):
             return
-        time.sleep(0.02 * period_scale)
+        time.sleep(0.02 * scale)
 
 
 def wait_for_rejoining(detector: FailureDetector, workers: int) -> None:

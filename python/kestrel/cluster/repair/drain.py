@@ -22,6 +22,7 @@ from kestrel.runtime.member import Member
 
 _Members = dict[str, Member]
 _OPEN_FOLDERS = Get(keys.WRITING, prefix=True, keys_only=True)
+_OF_JOBS = keys.writing("job-"), keys.writing(f"{keys.LIST}-")
 #: Written with every mark, and never deleted. So a request that lands late cannot bring back a mark that was undone.
 _LAST_DRAIN = "last-drain"
 #: The nodes may have other files to repair first, so the wait for one to move is this many times `stall_seconds`.
@@ -48,17 +49,23 @@ def drain(config: Config, etcd: Etcd, node: str, progress: Callable[[int], None]
     _check_no_orphans(etcd, node)
     mark, under_way = _mark(etcd, node)
     jobs = notice.running_jobs(etcd)
+    # A job that begins later does so without the node.
+    under_way = {key for key in under_way if not key.startswith(_OF_JOBS)} | {
+        keys.writing(job.folder) for job in jobs
+    }
     check, stall_seconds = CopyCheck(config.store_client()), config.settings.stall_seconds
     for_holders = _Patience(node, stall_seconds, _UNREADABLE)
     for_takers = _Patience(node, _STALLS_MAX * stall_seconds * config.oversubscription, _NOT_TAKEN)
     while True:
         _check_not_undone(etcd, node, mark)
+        members = membership.members(etcd)
         opened, marks = etcd.txn(then=[_OPEN_FOLDERS, Get(keys.SUSPENDED, prefix=True)]).reads
         under_way &= {entry.key for entry in opened} - set(map(keys.writing, suspension.by_folder(marks)))
-        under_way -= {key for key in under_way if key.startswith(keys.writing(f"{keys.LIST}-"))}
-        under_way -= {
-            keys.WRITING + job.folder for job in jobs if notice.has_released(etcd, job, node, mark.created)
-        }
+        # A node that is down has nothing of a job's to hand over.
+        done_with = [
+            job for job in jobs if node not in members or notice.has_released(etcd, job, node, mark.created)
+        ]
+        under_way -= {keys.writing(job.folder) for job in done_with}
         try:
             staying, redundancy = _staying(etcd, node)
         except _TooFewHosts:
@@ -68,7 +75,6 @@ def drain(config: Config, etcd: Etcd, node: str, progress: Callable[[int], None]
         held = _held(config, etcd, node)
         short = [each for each in held if not redundancy.is_met(present(each[2].nodes, staying))]
         unproven = [] if short or under_way else _unproven(check, etcd, held, staying, redundancy)
-        members = membership.members(etcd)
         for_holders.check(unproven + [each for each in short if members.keys().isdisjoint(each[2].nodes)])
         for_takers.check(short)
         if not (left := len(under_way) + len(short) + len(unproven)):

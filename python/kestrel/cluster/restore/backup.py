@@ -178,7 +178,7 @@ def restore(config: Config, host: str, source: Path, without: Sequence[str], ove
             raise InputError(f"{source} is not a backup of this cluster; nothing was changed")
         remind(config, catalog, reports)
         _require_write_offs(config, catalog, host, reports)
-        catalog.txn(then=[generations.history(catalog)[-1].note()], idempotent=True)
+        catalog.txn(then=_ending(generations.history(catalog)[-1], latest), idempotent=True)
         _end_what_was_running(catalog)
         mark_unheard(catalog, every_node(config, catalog))
     if not {*reports} - {*without} <= {*ask_hosts(config)}:
@@ -224,9 +224,9 @@ def settle_set_back(config: Config, etcd: Etcd, witness: Witness) -> Entry | Non
         if is_news:
             log.warning("etcd has been set back, so jobs wait for the nodes: see `kestrel orphans`")
             ended = generations.history(etcd)[-1]
-            era = max(witness.recall()[0] + 1, ended.number + 1, int(time.time()))
+            era = max((latest := witness.recall()[0]) + 1, ended.number + 1, int(time.time()))
             begun = Put(keys.SET_BACK, {"era": era, "is_settled": False})
-            etcd.txn(guard, [ended.note(), begun], idempotent=True)
+            etcd.txn(guard, [*_ending(ended, latest), begun], idempotent=True)
         elif set_back and not set_back.value["is_settled"]:
             mark_unheard(etcd, every_node(config, etcd), guard)
             # Some may have been submitted since the restore, and so lack a batch that is an orphan.
@@ -234,6 +234,15 @@ def settle_set_back(config: Config, etcd: Etcd, witness: Witness) -> Entry | Non
             etcd.txn(guard, [Put(keys.SET_BACK, set_back.value | {"is_settled": True})], idempotent=True)
         else:
             return set_back
+
+
+def _ending(ended: generations.Generation, latest: int) -> list[Clause]:
+    """The writes that end a backup's generation, when the cluster has since come as far as `latest`.
+
+    A later generation may have brought back what the backup calls dead, and committed jobs on it. Without its
+    tombstone, such a folder becomes an orphan.
+    """
+    return [ended.note(), *[Delete(keys.DISCARDED, prefix=True)] * (latest > ended.number)]
 
 
 def _end_what_was_running(catalog: Etcd, guard: Sequence[Clause] = (), unpins: bool = False) -> None:

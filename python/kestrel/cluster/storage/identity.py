@@ -59,23 +59,6 @@ def first_id_of(source: Source, first_id: int | None) -> int | None:
     return first_id
 
 
-def refuse_null_keys(kept: kept_files.KeptFiles) -> None:
-    """Raises `InputError` for a row that lacks its key, since no job could find its repeats."""
-    if not kept.key:
-        return
-    import pyarrow.compute as pc
-    import pyarrow.parquet as pq
-
-    start = 0
-    for path, rows in kept.files:
-        if (keys := pq.ParquetFile(path).read([kept.key])[kept.key]).null_count:
-            row = start + pc.index(keys.is_null(), True).as_py()
-            raise InputError(
-                f"row {row} has no {kept.key}; give every row its key, or set such rows aside with --reject-to"
-            )
-        start += rows
-
-
 def finder(source: Source, kept: kept_files.KeptFiles) -> HasRowsOf:
     """Finds a batch that is this whole input under another kind of identity, or under none. It compares digests."""
     points = source.points

@@ -248,7 +248,6 @@ def _validated(
     elif id_offset := first - source.first_id:  # Points in memory are opened with numbers from 0.
         digest = kept_files.numbered_digest(source.points, first)
     kept = stack.enter_context(kept_files.spooled(source.kept, id_offset))
-    identity.refuse_null_keys(kept)
     batch = replace(
         _outline(source, model),
         name=name or datasets.default_name(digest),
