@@ -3,6 +3,7 @@
 import contextlib
 import enum
 import logging
+import os
 from pathlib import Path
 
 from kestrel import _native
@@ -12,6 +13,8 @@ log = logging.getLogger(__name__)
 
 #: The checksum that each file claims, by folder and then by name.
 Listing = dict[str, dict[str, str]]
+#: The folder in which other nodes leave notes for this one while etcd is silent. See `repair/sender.py`.
+NOTES = "notes"
 
 
 class State(enum.StrEnum):
@@ -30,11 +33,23 @@ class Disk:
     """The folder of one node's store, for the services that run in that node."""
 
     def __init__(self, path: Path):
-        self._folder = _native.StoreFolder(str(path))
+        self._folder, self._notes = _native.StoreFolder(str(path)), path / "files" / NOTES
 
     def folders(self) -> list[str]:
-        """The names of the folders that are on this disk."""
-        return self._folder.folders()
+        """The names of the folders of batches and jobs that are on this disk."""
+        return [folder for folder in self._folder.folders() if folder != NOTES]
+
+    def take_notes(self) -> list[bytes]:
+        """Reads and removes the notes that other nodes have left."""
+        notes = []
+        if os.path.isdir(self._notes):
+            for name in self.sizes(NOTES):
+                with contextlib.suppress(_native.StoreError, OSError):
+                    notes.append(self.read(name))
+                    self.unlink(name)
+            with contextlib.suppress(OSError):
+                self._notes.rmdir()
+        return notes
 
     def checksums(self, folder: str) -> dict[str, str]:
         """From the files' footers alone."""

@@ -176,7 +176,9 @@ def test_hosts_that_take_no_file_do_not_keep_an_orphan_short_for_good(start_rig)
 
     def pass_of_repair() -> set[str]:
         repair = Repair(source, membership.members(rig.etcd), (), disk, client)
-        orphan_copies.OrphanRepair(config, rig.etcd).run(repair, lambda: False)
+        with contextlib.closing(orphan_copies.OrphanRepair(rig.etcd, lambda: config)) as orphan_repair:
+            rig.until(lambda: orphan_repair.is_ready)
+            orphan_repair.run(repair, lambda: False)
         return orphan.good_copies()
 
     for willing in sorted(others):

@@ -10,7 +10,6 @@ from kestrel.core.system import pausing
 from kestrel.runtime.member import Member
 
 from tests.cluster.repair.test_orphan_copies import Orphaned
-from tests.known.marks import known_but_not_run
 
 LEASE_SECONDS = 3600
 
@@ -66,7 +65,6 @@ def test_copies_are_made_while_etcd_is_silent_too_and_listed_afterwards(start_ri
         rig.until(lambda: is_safe_without(rig, silent))
 
 
-@known_but_not_run("the repair of orphans reads etcd")
 def test_an_orphan_is_copied_while_etcd_is_silent_too(start_rig):
     orphan = Orphaned(rig := start_rig(4, lease_seconds=LEASE_SECONDS))
     with stopped(rig, silent := min(orphan.holders), "etcd"):

@@ -145,7 +145,7 @@ def test_a_node_that_comes_and_goes_does_not_put_off_the_repair_of_an_orphan_for
 
     monkeypatch.setattr(orphan_copies, "_ABSENCE_SECONDS_MIN", 2.0)
     config = replace(rig.config, settings=replace(rig.config.settings, repair_after_seconds=1))
-    orphan_repair, client = orphan_copies.OrphanRepair(config, rig.etcd), config.store_client()
+    orphan_repair, client = orphan_copies.OrphanRepair(rig.etcd, lambda: config), config.store_client()
     fickle = min(config.nodes.keys() - set(holders))
     absentees, disk = itertools.cycle([None, fickle]), Disk(config.nodes[holders[1]].dir)
 
@@ -155,7 +155,8 @@ def test_a_node_that_comes_and_goes_does_not_put_off_the_repair_of_an_orphan_for
         orphan_repair.run(Repair(holders[1], members, (), disk, client), lambda: False)
         return sum(rig.path(node, name).exists() for node in config.nodes) >= 2
 
-    rig.until(is_repaired)
+    with contextlib.closing(orphan_repair):
+        rig.until(is_repaired)
 
 
 def status_of_a_whole_cluster(rig) -> dict:

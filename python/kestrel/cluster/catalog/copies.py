@@ -2,7 +2,6 @@
 
 from collections.abc import Collection
 from dataclasses import dataclass, replace
-from typing import Protocol
 
 from kestrel.cluster import topology
 from kestrel.cluster.catalog import keys
@@ -15,24 +14,6 @@ from kestrel.runtime.member import Member
 
 class Overtaken(Exception):
     """The list, its folder or a new holder changed since it was read. What was concluded is void."""
-
-
-class Listed(Protocol):
-    """A file with the list of its copies. Its `str` is its path."""
-
-    @property
-    def checksum(self) -> str:
-        """What every copy must match."""
-
-    @property
-    def copies(self) -> Copies:
-        """The nodes that hold it."""
-
-    def prepare(self, target: Member) -> bool:
-        """Readies a node to take a copy. False if it is to be passed over."""
-
-    def add(self, holder: Member) -> None:
-        """Takes note of a new copy."""
 
 
 @dataclass

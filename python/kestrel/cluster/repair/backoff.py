@@ -5,6 +5,8 @@ from collections.abc import Iterable
 
 from kestrel.cluster.repair.holdings import Holding
 
+_PERIODS_MAX = 15
+
 
 def _key(holding: Holding) -> object:
     """A list that has changed and changed back is the same case as before."""
@@ -27,7 +29,11 @@ class Backoff:
             self._circumstances, self._waits = circumstances, {}
         return [each for each in wanted if self._waits.get(_key(each), (0, now))[1] <= now]
 
-    def put_off(self, holding: Holding, periods_max: int = 15) -> None:
+    def has(self, holding: Holding) -> bool:
+        """Whether it has been tried since the cluster last changed."""
+        return _key(holding) in self._waits
+
+    def put_off(self, holding: Holding) -> None:
         """Doubles the wait of a file that has just been tried."""
-        periods = min(2 * self._waits.get(_key(holding), (0, 0))[0] + 1, periods_max)
+        periods = min(2 * self._waits.get(_key(holding), (0, 0))[0] + 1, _PERIODS_MAX)
         self._waits[_key(holding)] = periods, time.monotonic() + periods * self._period_seconds

@@ -15,7 +15,7 @@ from collections import defaultdict
 from collections.abc import Callable, Iterator
 from functools import partial
 from pathlib import Path
-from typing import Any, NamedTuple
+from typing import NamedTuple
 
 from kestrel import _native
 from kestrel.cluster.catalog import keys
@@ -46,8 +46,6 @@ _LARGE_BYTES, _LARGE_AT_ONCE = 32 << 20, 2
 
 #: Gives the nodes that can take over, as they are at that moment.
 _Staying = Callable[[], dict[str, Member]]
-#: A folder's label, if it has one, and whether it is known to have been sealed.
-_Papers = tuple[dict[str, Any] | None, bool]
 
 
 class _Held(NamedTuple):
@@ -142,7 +140,7 @@ class _Shelf:
         self._labels = labels.Labels(etcd, node, self.disk)
         #: The paths of the files and folders that the disk would not describe.
         self.unreadable: list[str] = []
-        self._papers: dict[str, _Papers] = {}
+        self._papers: dict[str, labels.Papers] = {}
 
     def files(self) -> Iterator[_Held]:
         """Listed here or not. A copy that the node gave up after one failed read may be the last good one."""
@@ -160,9 +158,9 @@ class _Shelf:
             except (OSError, _native.StoreError):
                 self.unreadable.append(folder)
 
-    def papers(self, folder: str) -> _Papers:
-        """What a keeper needs beside the files, so that the folder can be adopted after a restore."""
-        return self._papers.get(folder) or (self._labels.find(folder), True)
+    def papers(self, folder: str) -> labels.Papers:
+        """Those of an orphan may come from the catalog."""
+        return self._papers.get(folder) or self._labels.papers(folder)
 
     def _require_own_catalog(self) -> None:
         """This read goes through the log, so the member that answers has every earlier write."""
@@ -180,7 +178,7 @@ class _Shelf:
         if discarded or (known and not (known[0].value or was_sealed or reported)):
             return
         label = self._labels.find(folder) or (reported[0].value if reported else None)
-        self._papers[folder] = label, was_sealed
+        self._papers[folder] = labels.Papers(label, was_sealed)
         holders = (
             {file.name: file.nodes for file in Manifest.decode(label["manifest"]).files} if label else {}
         )
@@ -204,8 +202,7 @@ class _Sender:
         self._etcd, self._shelf, self._log = etcd, shelf, log
         self._writer, self._late_seconds = client.impatient(timeout=seconds / 2), _LATE_SHARE * seconds
         self.check, self._hedging = CopyCheck(self._writer), Hedging[Member]()
-        #: Each folder with a node that has been given its label and mark.
-        self._introduced: set[tuple[str, Member]] = set()
+        self._courier = labels.Courier(self._writer, shelf.papers)
         self._large = threading.Semaphore(_LARGE_AT_ONCE)
 
     def is_answering(self, node: Member) -> bool:
@@ -252,11 +249,8 @@ class _Sender:
         return keeper
 
     def _give(self, target: Member, each: _Held, data: bytes | None = None) -> bool:
-        """The label and the mark go first, or the target's collector might take the file for garbage."""
         try:
-            if (each.folder, target) not in self._introduced:
-                labels.pass_on(self._writer, target.peer, each.folder, *self._shelf.papers(each.folder))
-                self._introduced.add((each.folder, target))
+            self._courier.introduce(each.folder, target)
             if data is not None:
                 self._writer.put(target.peer, each.path, data)
         except _native.StoreError as error:

@@ -3,22 +3,23 @@
 There is no repair leader. A node owns up to the copies that it has lost, sends out those that it is
 the last to hold (`sender`), and removes its own spare ones. journal/designs/garbage-collection.md argues that this is safe.
 Two kinds of file need the help of one member: the last copies on a disk that has failed (`rescue`), and those of
-orphans, which have no list in the catalog (`orphan_copies`). Each only lists the copies, and `Repair.send` does the rest.
+orphans, which have no list in the catalog (`orphan_copies`). Each only finds the copies, and `Repair.place` does the rest.
 """
 
 import logging
-from collections.abc import Collection, Iterable, Mapping
+from collections.abc import Callable, Collection, Iterable, Mapping
 from dataclasses import dataclass
 from functools import cached_property
 
 from kestrel import _native
-from kestrel.cluster.catalog.copies import CopyList, Listed
+from kestrel.cluster.catalog.copies import CopyList
 from kestrel.cluster.catalog.manifest import Copies
 from kestrel.cluster.copy_check import ONE_COPY, CopyCheck
 from kestrel.cluster.disk import Disk, State
 from kestrel.cluster.membership import present
 from kestrel.cluster.redundancy import Redundancy
 from kestrel.cluster.repair.holdings import Holding
+from kestrel.cluster.restore.labels import Courier, Papers
 from kestrel.runtime.member import Member
 
 log = logging.getLogger(__name__)
@@ -36,6 +37,14 @@ class Repair:
     client: _native.StoreClient
     #: The nodes that have been away for too long to be waited for.
     lost: Collection[str] = ()
+    #: By folder, what goes ahead of a copy.
+    papers: Callable[[str], Papers] = lambda _: Papers()
+    may_take: Callable[[CopyList, Member], bool] = CopyList.prepare
+
+    @cached_property
+    def courier(self) -> Courier:
+        """It remembers who has been given which folder's papers in this pass."""
+        return Courier(self.client, self.papers)
 
     @cached_property
     def redundancy(self) -> Redundancy:
@@ -104,12 +113,18 @@ class Repair:
     def _takers(self, copies: Copies) -> list[Member]:
         return self._staying(self.members.keys() - {*copies.nodes, *copies.leaving})
 
-    def send(self, listed: Listed, sources: list[tuple[str, str]], seed: str | None = None) -> bool:
-        """Has one more node fetch the file from `sources`, and lists it. False if none of a few, drawn by `seed`, will."""
+    def place(
+        self, listed: CopyList, sources: list[tuple[str, str]], seed: str | None = None
+    ) -> Member | None:
+        """The node that has fetched the file from `sources`. None if none of a few, drawn by `seed`, will."""
         holders, takers = self._staying(listed.copies.nodes), self._takers(listed.copies)
-        return any(
-            self._copy(listed, sources, target) for target in self.redundancy.shortlist(holders, takers, seed)
-        )
+        targets = self.redundancy.shortlist(holders, takers, seed)
+        return next((target for target in targets if self._copy(listed, sources, target)), None)
+
+    def send(self, listed: CopyList, sources: list[tuple[str, str]]) -> None:
+        """Places a copy, and lists it."""
+        if taker := self.place(listed, sources):
+            listed.add(taker)
 
     def hand_over(self, listed: CopyList, target: Member) -> None:
         """Copies the file to `target`, and makes this node's copy the spare one, which `tend` then removes."""
@@ -119,20 +134,21 @@ class Repair:
             and self._copy(listed, [self.members[self.node].peer], target)
         )
         if is_copied:
+            listed.add(target)
             listed.put_last(self.node)
 
-    def _copy(self, listed: Listed, sources: list[tuple[str, str]], target: Member) -> bool:
+    def _copy(self, listed: CopyList, sources: list[tuple[str, str]], target: Member) -> bool:
         _native.failpoint("repair.before_copy")
         try:
-            if not listed.prepare(target):
+            if not self.may_take(listed, target):
                 return False
+            self.courier.introduce(listed.folder, target)
             self.client.copy(target.peer, str(listed), listed.checksum, sources)
         except _native.StoreError as failure:
             log.warning("cannot copy %s to %s: %s", listed, target.name, failure)
             return False
         _native.failpoint("repair.after_copy")
         log.info("copied %s to %s", listed, target.name)
-        listed.add(target)
         return True
 
     def _proven_elsewhere(self, listed: CopyList, rule: Redundancy) -> list[Member]:

@@ -10,6 +10,9 @@ from collections.abc import Callable, Iterator, Mapping
 from pathlib import Path
 from typing import Generic, NamedTuple, TypeVar
 
+from kestrel.cluster.disk import Disk, State
+from kestrel.cluster.repair.holdings import Holding
+
 log = logging.getLogger(__name__)
 
 _BOOKMARK_FILE = "scrub"
@@ -96,3 +99,34 @@ class Scrub(Generic[_Item]):
         if bookmark != self._bookmark:
             self._bookmark = bookmark
             bookmark.save(self._dir)
+
+
+class Scrubber:
+    """Reads a node's files in that order. `note_orphan` hears whether each file of an orphan is unreadable."""
+
+    def __init__(self, node_dir: Path, note_orphan: Callable[[str, bool], None]) -> None:
+        self._disk, self._note_orphan = Disk(node_dir), note_orphan
+        #: Its items are durable files, and the paths of orphans' files.
+        self._round: Scrub[Holding | str] = Scrub(node_dir, self._disk.oldest_file_age)
+        #: The paths that were found bad. The caller removes each once it has tended it, which may be in a later pass.
+        self.bad: set[str] = set()
+
+    def run(self, held: list[Holding], orphans: list[str], budget_bytes: float) -> list[Holding]:
+        """Reads the next few files through, and returns those of `held` that are `bad`.
+
+        A bad file of an orphan is `OrphanRepair`'s, which finds it missing, or named in this node's report.
+        """
+
+        def files() -> dict[str, tuple[int, Holding | str]]:
+            sizes = (each for folder in orphans for each in self._disk.sizes(folder).items())
+            found: dict[str, tuple[int, Holding | str]] = {path: (size, path) for path, size in sizes}
+            return found | {each.file.path(each.folder): (each.file.size, each) for each in held}
+
+        for item in self._round.due(files, budget_bytes):
+            if isinstance(item, str):
+                self._note_orphan(item, self._disk.is_unreadable(item))
+            elif self._disk.examine(item.folder, item.file) != State.GOOD:
+                self.bad.add(item.file.path(item.folder))
+        bad = [each for each in held if each.file.path(each.folder) in self.bad] if self.bad else []
+        self.bad = {each.file.path(each.folder) for each in bad}
+        return bad

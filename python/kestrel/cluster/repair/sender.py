@@ -1,18 +1,30 @@
 """Sends out the files that are short of a copy, of which this node is the first holder that is left.
 
-A silent host may have taken etcd's leader with it. So the copies are made from what the node's mirrors show, and
-another thread lists them once etcd answers. The swap fails if the mirror was behind, and the taker's own maintenance
-then lists the copy or removes it.
+A silent host may have taken etcd with it. So the copies are made from what the node's mirrors show, and another thread
+lists them once etcd answers. The swap fails if the mirror was behind, and the taker's own maintenance then lists the
+copy or removes it.
+
+Until then the sender counts those copies from memory. It also tells each taker what it holds and with whom, so the
+taker does the same for the file if the sender is lost in turn. See journal/designs/copies-that-travel-whole.md.
 """
 
+import contextlib
+import json
 import logging
 import queue
+import threading
+import uuid
+from collections import defaultdict
 from collections.abc import Callable, Iterable
+from dataclasses import replace
 from typing import NamedTuple
 
+from kestrel._native import StoreError
+from kestrel.cluster.catalog import keys
 from kestrel.cluster.catalog.copies import CopyList, Overtaken
-from kestrel.cluster.catalog.manifest import Copies
-from kestrel.cluster.etcd import Etcd
+from kestrel.cluster.catalog.manifest import Copies, DurableFile
+from kestrel.cluster.disk import NOTES, Disk
+from kestrel.cluster.etcd import Etcd, Get
 from kestrel.cluster.membership import present
 from kestrel.cluster.repair.backoff import Backoff
 from kestrel.cluster.repair.holdings import Holding
@@ -25,89 +37,144 @@ log = logging.getLogger(__name__)
 
 #: Enough to overlap the takers' syncs, and few enough to leave a core of one to its job.
 _COPIES_AT_ONCE = 4
-#: A copy that is removed again and again shows that only this node cannot reach the other holder.
-_PERIODS_AFTER_A_COPY_MAX = 300
+#: A taker is told of its copies only if etcd has not listed them within this time of the last.
+_LISTING_SECONDS = 0.5
 
 
-class _ListedLater(NamedTuple):
-    """A file's list, as `Repair.send` sees it when etcd is not to be waited for."""
+class _Unlisted(NamedTuple):
+    """A file as the catalog had it, and the nodes that have taken a copy since."""
 
-    listed: CopyList
-    may_take: Callable[[Member], bool]
-    note: Callable[[CopyList, Member], None]
-
-    def __str__(self) -> str:
-        return str(self.listed)
+    holding: Holding
+    takers: tuple[str, ...] = ()
 
     @property
-    def checksum(self) -> str:
-        return self.listed.checksum
+    def path(self) -> str:
+        return self.holding.file.path(self.holding.folder)
 
     @property
     def copies(self) -> Copies:
-        return self.listed.copies
+        listed = self.holding.copies
+        if not self.takers:
+            return listed
+        return replace(listed, nodes=tuple(dict.fromkeys(listed.nodes + self.takers)))
 
-    def prepare(self, target: Member) -> bool:
-        return self.may_take(target)
+    def encode(self) -> list[object]:
+        folder, file, copies, _, revision = self.holding
+        return [folder, file[:-1], file.nodes, copies.encode(), revision, self.takers]
 
-    def add(self, holder: Member) -> None:
-        self.note(self.listed, holder)
+    @staticmethod
+    def decode_all(note: bytes) -> Iterable["_Unlisted"]:
+        for folder, fields, nodes, copies, revision, takers in json.loads(note):
+            file = DurableFile._make([*fields, tuple(nodes)])
+            yield _Unlisted(Holding(folder, file, Copies.decode(copies), True, revision), tuple(takers))
+
+
+class _ToList(NamedTuple):
+    holding: Holding
+    #: None for a copy that this node took. Its maintenance sees to that, once etcd answers.
+    taker: Member | None = None
+    #: The holders that are to follow the taker in the list.
+    outranked: Iterable[str] = ()
 
 
 class Sender:
     """One thread calls `send`, and another `record`."""
 
-    def __init__(self, etcd: Etcd, period_seconds: float, may_take: Callable[[Member], bool]) -> None:
-        self._etcd, self._may_take = etcd, may_take
-        self._tried = Backoff(period_seconds)
-        self._to_list: queue.SimpleQueue[tuple[CopyList, Member]] = queue.SimpleQueue()
-        #: By path, the taker of each copy that is made and not yet listed.
-        self._unlisted: dict[str, Member] = {}
+    def __init__(self, etcd: Etcd, period_seconds: float) -> None:
+        self._etcd, self._tried = etcd, Backoff(period_seconds)
+        self._to_list: queue.SimpleQueue[_ToList] = queue.SimpleQueue()
+        self._changed = threading.Condition()
+        self._unlisted: dict[str, _Unlisted] = {}
+        #: The paths of those whose last taker has yet to be told.
+        self._untold: set[str] = set()
+
+    def partners(self) -> set[str]:
+        """The holders of the files that have a copy which is not listed."""
+        with self._changed:
+            return {node for each in self._unlisted.values() for node in each.copies.nodes}
 
     def send(self, repair: Repair, held: Iterable[Holding], is_outdated: Callable[[], bool]) -> None:
         """Gives each short file one more copy. Those with the fewest come first, and batches before results."""
-        short = [each for each in held if repair.must_send(each.copies) and not self._is_sent(repair, each)]
+        self._read_notes(repair.disk)
+        with self._changed:
+            unlisted = dict(self._unlisted)
+        files = [_Unlisted(each) for each in held]
+        if unlisted:
+            files = [each._replace(takers=unlisted.pop(each.path, each).takers) for each in files]
+        short = {
+            each.holding._replace(copies=each.copies): each
+            for each in (*files, *unlisted.values())
+            if repair.must_send(each.copies)
+        }
         due = self._tried.due(short, circumstances=(repair.members, repair.draining))
         due.sort(key=lambda each: (len(present(each.copies.nodes, repair.members)), each.folder))
 
-        def send_one(holding: Holding) -> None:
+        def send_one(known: Holding) -> None:
             if is_outdated():
                 return
-            listed = CopyList(self._etcd, holding.folder, holding.file, holding.copies, holding.revision)
-            holders = sorted(
-                present(holding.copies.nodes, repair.members), key=lambda m: m.name != repair.node
-            )
-            later, is_sent = _ListedLater(listed, self._may_take, self._note), False
+            listed = CopyList(self._etcd, known.folder, known.file, known.copies, known.revision)
+            holders = sorted(present(known.copies.nodes, repair.members), key=lambda m: m.name != repair.node)
             try:
-                is_sent = repair.send(later, [holder.peer for holder in holders], seed=str(listed))
+                if taker := repair.place(listed, [holder.peer for holder in holders], seed=str(listed)):
+                    # A copy that was made before has been removed as spare, so only this node cannot reach the other
+                    # holder. It would not notice that one's death, and so must be able to rely on the taker.
+                    unheard = [node for node in short[known].holding.copies.nodes if node in repair.lost]
+                    self._note(short[known], taker, unheard if self._tried.has(known) else ())
             except OSError as error:
                 log.warning("the repair of %s is put off: %s", listed, error)
-            if is_sent:
-                self._tried.put_off(holding, _PERIODS_AFTER_A_COPY_MAX)
-            else:
-                self._tried.put_off(holding)
+            self._tried.put_off(known)
 
         list(in_parallel(send_one, due, _COPIES_AT_ONCE))
+        self._write_notes(repair)
 
     def record(self) -> None:
         """Lists the next copy that `send` has made, if one comes within a second."""
         try:
-            listed, taker = self._to_list.get(timeout=1)
+            (folder, file, copies, _, revision), taker, outranked = item = self._to_list.get(timeout=1)
         except queue.Empty:
             return
+        listed = CopyList(self._etcd, folder, file, copies, revision)
         try:
-            listed.add(taker)
+            if taker:
+                listed.add(taker)
+                for node in outranked:
+                    listed.put_last(node)
+            else:
+                self._etcd.txn(then=[Get(keys.manifest(folder), keys_only=True)])
         except UnavailableError:
-            self._note(listed, taker)
+            self._to_list.put(item)
             raise
         except (Overtaken, KestrelError) as error:
-            log.info("the copy of %s on %s is not listed: %r", listed, taker.name, error)
-        self._unlisted.pop(str(listed), None)
+            log.info("a copy of %s is not listed: %r", listed, error)
+        with self._changed:
+            self._unlisted.pop(str(listed), None)
+            self._untold.discard(str(listed))
+            self._changed.notify_all()
 
-    def _note(self, listed: CopyList, taker: Member) -> None:
-        self._unlisted[str(listed)] = taker
-        self._to_list.put((listed, taker))
+    def _note(self, file: _Unlisted, taker: Member, outranked: Iterable[str]) -> None:
+        with self._changed:
+            self._unlisted[file.path] = file._replace(takers=(*file.takers, taker.name))
+            self._untold.add(file.path)
+        self._to_list.put(_ToList(file.holding, taker, outranked))
 
-    def _is_sent(self, repair: Repair, holding: Holding) -> bool:
-        taker = self._unlisted.get(holding.file.path(holding.folder))
-        return taker is not None and taker.name in repair.members
+    def _write_notes(self, repair: Repair) -> None:
+        by_taker: dict[str, list[_Unlisted]] = defaultdict(list)
+        with self._changed:
+            self._changed.wait_for(lambda: not self._untold, _LISTING_SECONDS)
+            for file in map(self._unlisted.__getitem__, self._untold):
+                by_taker[file.takers[-1]].append(file)
+        for taker in present(by_taker, repair.members):
+            note = json.dumps([file.encode() for file in by_taker[taker.name]])
+            with contextlib.suppress(StoreError):  # The next pass tries again.
+                repair.client.put(taker.peer, f"{NOTES}/{uuid.uuid4().hex}", note.encode())
+                with self._changed:
+                    self._untold -= {file.path for file in by_taker[taker.name]}
+
+    def _read_notes(self, disk: Disk) -> None:
+        """Memory is enough for them, since a node that restarts serves nothing until etcd answers."""
+        for note in disk.take_notes():
+            for file in _Unlisted.decode_all(note):
+                with self._changed:
+                    self._unlisted.setdefault(file.path, file)
+                self._to_list.put(_ToList(file.holding))
+            log.info("this node holds copies that etcd has yet to list")

@@ -9,6 +9,7 @@ job. A *mark* says only that the folder was sealed, and keeps the collector from
     labels/FOLDER.sealed        a node's own mark; every holder keeps one
 
 A node makes its own from the catalog, and again if they are lost or damaged. The writer's go once it has them.
+A node that sends a copy stores its own label and a mark ahead of it, under the writer's names.
 """
 
 import contextlib
@@ -16,9 +17,11 @@ import hashlib
 import json
 import logging
 import zlib
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from dataclasses import replace
+from functools import cache
 from pathlib import Path
+from typing import NamedTuple
 
 from kestrel._native import StoreClient, StoreError, read_uncached
 from kestrel.cluster import membership
@@ -34,6 +37,7 @@ from kestrel.cluster.restore.removals import Removals
 from kestrel.core.files import write_durably
 from kestrel.core.parallel import in_parallel
 from kestrel.errors import KestrelError
+from kestrel.runtime.member import Member
 
 log = logging.getLogger(__name__)
 
@@ -127,19 +131,35 @@ def store_marks(client: StoreClient, etcd: Etcd, folder: str, manifest: Manifest
         raise explain(f"{manifest.owner} is recorded, but its holders have stopped answering", errors)
 
 
-def pass_on(
-    client: StoreClient, peer: tuple[str, str], folder: str, label: dict | None, was_sealed: bool
-) -> None:
-    """Gives a new holder of an orphan what the first ones have. The catalog's word would not outlast another restore."""
-    if was_sealed:
-        client.put(peer, f"{folder}/{_WRITERS_MARK}", folder.encode())
-    try:
-        if label:
-            client.put(peer, *_as_a_writers(folder, label))
-    except StoreError as error:
-        # The name says that it is the same label. Its writer had the records in another order than etcd has.
-        if error.kind != "conflict":
-            raise
+class Papers(NamedTuple):
+    """What a holder needs beside a folder's files, so that the folder can be adopted after a restore."""
+
+    label: dict | None = None
+    was_sealed: bool = True
+
+
+class Courier:
+    """Gives each new holder a folder's papers, once. Threads may share it."""
+
+    def __init__(self, client: StoreClient, papers: Callable[[str], Papers]) -> None:
+        self._client, self._papers = client, cache(papers)
+        self._introduced: set[tuple[str, Member]] = set()
+
+    def introduce(self, folder: str, target: Member) -> None:
+        """Comes before any file. A holder cannot count on etcd for them, and might take the file for garbage."""
+        if (folder, target) in self._introduced:
+            return
+        label, was_sealed = self._papers(folder)
+        if was_sealed:
+            self._client.put(target.peer, f"{folder}/{_WRITERS_MARK}", folder.encode())
+        try:
+            if label:
+                self._client.put(target.peer, *_as_a_writers(folder, label))
+        except StoreError as error:
+            # The name says that it is the same label. Its writer had the records in another order than etcd has.
+            if error.kind != "conflict":
+                raise
+        self._introduced.add((folder, target))
 
 
 def _as_a_writers(folder: str, label: dict) -> tuple[str, bytes]:
@@ -233,6 +253,10 @@ class Labels:
     def find(self, folder: str) -> dict | None:
         """The label that this disk has of a folder: the node's own, or else the writer's."""
         return _decode(folder, self._read(folder)) or self._writers_label(folder)
+
+    def papers(self, folder: str) -> Papers:
+        """Those that go with a copy from this disk, of a folder that is known to have been sealed."""
+        return Papers(self.find(folder))
 
     def report(self, orphans: list[str], lease: int) -> None:
         """Tells the catalog, for as long as `lease` lasts, of the orphans here, and of what changes in them.

@@ -1,0 +1,108 @@
+"""A copy arrives with all that its holder needs, and neither a silent etcd nor a broken link keeps the next one waiting."""
+
+from kestrel import _native
+from kestrel.cluster import membership
+from kestrel.cluster.catalog import keys
+from kestrel.cluster.catalog.manifest import Copies, DurableFile
+from kestrel.cluster.disk import Disk
+from kestrel.cluster.repair.holdings import Holding, Holdings
+from kestrel.cluster.repair.repair import Repair
+from kestrel.cluster.repair.scrub import Scrubber
+from kestrel.cluster.repair.sender import Sender
+from kestrel.cluster.restore.labels import Labels
+
+from tests.cluster.repair.test_maintenance import copy_list
+from tests.cluster.repair.test_partners import LEASE_SECONDS, stopped
+
+
+def labels_of(rig, name: str) -> Labels:
+    return Labels(rig.etcd, node := rig.config.nodes[name], Disk(node.dir))
+
+
+def with_one_file(rig) -> tuple[str, str, tuple[str, ...]]:
+    folder = rig.client.ingest("cards", rig.points(500)).folder
+    ((name, holders),) = rig.listed().items()
+    for node in holders:  # Each then knows of the batch.
+        rig.until((rig.config.nodes[node].dir / "labels" / f"{folder}.json").exists)
+    return folder, name, holders
+
+
+def on_disks(rig, name: str) -> set[str]:
+    return {node for node in rig.config.nodes if rig.path(node, name).exists()}
+
+
+def test_copies_and_their_labels_go_from_host_to_host_while_etcd_is_silent(start_rig):
+    rig = start_rig(4, lease_seconds=LEASE_SECONDS)
+    folder, name, (first, second) = with_one_file(rig)
+    label = labels_of(rig, first).find(folder)
+    with stopped(rig, first, "etcd"):
+        third = min(rig.until(lambda: on_disks(rig, name) - {first, second}))
+        assert labels_of(rig, third).find(folder) == label
+        log = rig.config.hosts[rig.config.nodes[third].host].dir / "logs" / f"{third}.log"
+        rig.until(lambda: "has yet to list" in log.read_text())
+        with stopped(rig, second):
+            rig.until(lambda: len(on_disks(rig, name)) == 4)
+            assert all(labels_of(rig, node).find(folder) == label for node in rig.config.nodes)
+    rig.until(lambda: on_disks(rig, name) == {*rig.listed()[name]} and len(on_disks(rig, name)) == 2)
+    rig.until(lambda: rig.folders_on_disks() == {folder})
+
+
+def test_a_taker_that_has_heard_nothing_from_etcd_knows_that_the_folder_was_sealed(start_rig):
+    """The test is the sender. The nodes do no maintenance, and so make no marks of their own."""
+    rig = start_rig(3, maintenance_seconds=3600)
+    folder = rig.client.ingest("cards", rig.points(500)).folder
+    ((name, (first, _)),) = rig.listed().items()
+    members = membership.members(rig.etcd)
+    repair = Repair(first, members, (), Disk(rig.config.nodes[first].dir), rig.config.store_client())
+    taker = repair.place(copy_list(rig, name), [members[first].peer])
+    assert labels_of(rig, taker.name).was_sealed(folder)
+
+
+def test_the_files_of_a_node_that_has_left_are_copied_although_etcd_has_stopped_since(start_rig):
+    rig = start_rig(3, lease_seconds=LEASE_SECONDS)
+    _, name, (first, _) = with_one_file(rig)
+    held = rig.arm("repair.before_copy", "always hold")
+    rig.kill(first)
+    rig.until(lambda: first not in membership.members(rig.etcd))
+    with stopped(rig, "etcd"):
+        held.unlink()
+        rig.until(lambda: len(on_disks(rig, name)) == 3)
+
+
+def test_a_node_that_alone_cannot_reach_its_partner_gets_one_that_stays(start_rig):
+    """The test is that node's sender. The taker reaches both holders, and so finds the first copy spare."""
+    rig = start_rig(3, lease_seconds=LEASE_SECONDS)
+    _, name, (first, unheard) = with_one_file(rig)
+    members = {node: member for node, member in membership.members(rig.etcd).items() if node != unheard}
+    disk, sender = Disk(rig.config.nodes[first].dir), Sender(rig.etcd, 0)
+
+    def holders_after_a_pass() -> set[str]:
+        lists = ({e.key: e for e in rig.etcd.list(prefix)} for prefix in (keys.MANIFESTS, keys.COPIES))
+        repair = Repair(first, members, (), disk, rig.config.store_client(), {unheard})
+        sender.send(repair, Holdings(first, *lists).listed, lambda: False)
+        sender.record()
+        return {*rig.listed()[name]}
+
+    rig.until(lambda: holders_after_a_pass() == members.keys())
+
+
+def test_an_orphan_is_copied_although_its_other_holder_has_been_away_since_before_the_restore(start_rig):
+    rig = start_rig(4, lease_seconds=4)
+    rig.kestrel("backup", rig.folder / "backup")
+    folder, name, holders = with_one_file(rig)
+    no_repair = rig.arm("repair.before_copy", "always enospc")
+    rig.kill(away := max(holders))
+    rig.kestrel("restore", rig.folder / "backup", "--overwrite")
+    rig.until(lambda: rig.etcd.list(keys.ORPHANS))
+    no_repair.unlink()
+    taker = min(rig.until(lambda: on_disks(rig, name) - {*holders}))
+    assert rig.etcd.get(keys.unheard(away)) and labels_of(rig, taker).find(folder)
+
+
+def test_what_the_scrub_has_found_outlasts_a_pass_that_ended_early(tmp_path):
+    stored = _native.StoreFolder(str(tmp_path)).put("batch/shard", b"other bytes")
+    file = DurableFile("shard", stored.bytes, "another checksum", 1, ("node0", "node1"))
+    held, scrubber = [Holding("batch", file, Copies(file.nodes), True, 0)], Scrubber(tmp_path, print)
+    assert scrubber.run(held, [], budget_bytes=1 << 20) == held
+    assert scrubber.run(held, [], budget_bytes=0) == held
+    assert not scrubber.run([], [], budget_bytes=0) and not scrubber.bad
