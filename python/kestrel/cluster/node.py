@@ -165,10 +165,10 @@ class NodeProcess:
             self._set_serving(True)
             record = {"host": node.host, "endpoint": node.endpoint, "pid": os.getpid(), "dir": str(node.dir)}
             record |= {"cores": node.cores, "memory": node.memory, "config": str(config.path)}
-            recorded, proposal = topology.read(etcd), topology.Proposal.of(config)
+            recorded, proposal = topology.read(etcd), self._enrolment.stance.proposal
             record |= {"rack": recorded.racks.get(node.host, ""), "copyset": config.copyset(node.host)}
             record |= {
-                "copies": config.settings.copies,
+                "copies": proposal.copies,
                 "copy_racks": min(2, len({*proposal.racks.values()})),
             }
             record |= {

@@ -11,8 +11,6 @@ journal/designs/topology.md has the reasons.
 
 from __future__ import annotations
 
-import hashlib
-import json
 import time
 from collections import defaultdict
 from collections.abc import Collection, Mapping, Sequence
@@ -20,38 +18,19 @@ from dataclasses import asdict, dataclass, field, replace
 from functools import cached_property, lru_cache
 from itertools import combinations
 from pathlib import Path
-from typing import Any, NamedTuple
+from typing import Any
 
 from kestrel.cluster import schema
 from kestrel.cluster.config import Config, Host, Node
 from kestrel.cluster.etcd import Entry, Etcd
 from kestrel.cluster.packing import pack, unpack
+from kestrel.cluster.proposal import Proposal, overruled
 
 #: It begins as the nodes' own keys do, so that one range or one watch gives both at the same revision.
 KEY = "members/nodes-topology"
 
 #: By host.
 Racks = Mapping[str, str]
-
-
-class Proposal(NamedTuple):
-    """What one cluster file says of where copies go."""
-
-    copies: int
-    #: By host. They are all empty if the file names none.
-    racks: dict[str, str]
-
-    @staticmethod
-    def of(config: Config) -> Proposal:
-        """That of this file."""
-        return Proposal(config.settings.copies, {host.name: host.rack for host in config.hosts.values()})
-
-    @property
-    def digest(self) -> str:
-        """Stands for its hosts and their racks. Empty if it names none."""
-        if not any(self.racks.values()):
-            return ""
-        return hashlib.sha256(json.dumps(sorted(self.racks.items())).encode()).hexdigest()[:12]
 
 
 @dataclass(frozen=True)
@@ -95,13 +74,19 @@ class Topology:
         return max(len({*racks.values()} - {""}) for racks in (self.racks, *self.files.values()))
 
     def with_file(
-        self, config: Config, host: str, earlier: Proposal | None, running: Collection[Mapping[str, Any]]
+        self,
+        config: Config,
+        host: str,
+        earlier: Proposal | None,
+        running: Collection[Mapping[str, Any]],
+        proposal: Proposal | None = None,
     ) -> Topology:
         """Takes in the file of `host`, and forgets those that are no longer in use.
 
-        `earlier` is what its file said when it last joined, if it knows. `running` are the other nodes' records.
+        `earlier` is what it proposed when it last joined, if it knows. `running` are the other nodes' records.
+        `proposal` overrules the file's racks and copies.
         """
-        now, in_use = Proposal.of(config), {node.get("file") for node in running}
+        now, in_use = proposal or Proposal.of(config), {node.get("file") for node in running}
         files = {digest: racks for digest, racks in self.files.items() if digest in in_use | {now.digest}}
         if now.digest:
             files[now.digest] = now.racks
@@ -117,7 +102,7 @@ class Topology:
         nodes = {**_appended(self.nodes, config.nodes), **{node.name: node for node in config.nodes_on(host)}}
         is_same = (copies, files) == (self.copies, self.files)
         version = self.version if is_same else max(self.version + 1, int(time.time()))
-        racks = _overruled(self.racks, _agreed(list(files.values()))) if files else {}
+        racks = overruled(self.racks, _agreed(list(files.values()))) if files else {}
         return Topology(_in_racks(hosts, racks), nodes, copies, version, files)
 
     def has_heard(self, digest: str) -> bool:
@@ -128,7 +113,7 @@ class Topology:
         """With all that `other` has and this one lacks, as it does after a restore. The later version has the last word."""
         older, newer = sorted([other, self], key=lambda each: each.version)
         hosts, nodes = _appended(self.hosts, other.hosts), _appended(self.nodes, other.nodes)
-        racks = _overruled(older.racks, newer.racks) if newer.files else {}
+        racks = overruled(older.racks, newer.racks) if newer.files else {}
         return Topology(_in_racks(hosts, racks), nodes, newer.copies, newer.version, newer.files)
 
     def complete(self, config: Config) -> Config:
@@ -159,22 +144,6 @@ def _appended(known: Mapping[str, Any], more: Mapping[str, Any]) -> dict[str, An
 
 def _in_racks(hosts: Mapping[str, Host], racks: Mapping[str, str]) -> dict[str, Host]:
     return {name: replace(host, rack=racks.get(name, "")) for name, host in hosts.items()}
-
-
-def _overruled(old: Mapping[str, str], new: Mapping[str, str]) -> dict[str, str]:
-    """The racks of `new`. A host that only `old` has follows its rack's new name, or one rack would pass for two."""
-    successors: dict[str, set[str]] = defaultdict(set)
-    for host in old.keys() & new.keys():
-        successors[old[host]] |= {new[host]} - {""}
-
-    def renamed(rack: str) -> str:
-        names = successors[rack]
-        # Hosts that go to a rack which keeps its own name have moved, and say nothing of those they left.
-        if not rack or rack in names or all(name in successors[name] for name in names):
-            return rack
-        return min(names) if len(names) == 1 else ""
-
-    return {host: renamed(rack) for host, rack in old.items()} | dict(new)
 
 
 def _agreed(files: Sequence[Racks]) -> dict[str, str]:

@@ -5,8 +5,9 @@ from itertools import combinations, permutations
 from pathlib import Path
 
 from kestrel.cluster.config import Config, Host, Node, Settings
+from kestrel.cluster.proposal import Proposal
 from kestrel.cluster.redundancy import Redundancy
-from kestrel.cluster.topology import Proposal, Topology
+from kestrel.cluster.topology import Topology
 from kestrel.runtime.member import Member
 
 

@@ -9,12 +9,14 @@ import hashlib
 import json
 import shutil
 import ssl
+import uuid
 from dataclasses import replace
 from pathlib import Path
 
 from kestrel.cluster.config import Config
 from kestrel.cluster.errors import ConfigError
 from kestrel.cluster.processes import ProcessRegistry
+from kestrel.cluster.proposal import ISSUE_FILE, Proposal
 from kestrel.cluster.secrets import IDENTITY_FILES, READ_ONLY_FILES, Secrets
 from kestrel.core.files import write_private
 from kestrel.errors import AccessDeniedError, ConflictError
@@ -46,6 +48,7 @@ def issue(config: Config, host: str | None, out: Path) -> None:
     texts = {path.name: path.read_text() for path in shared} | dict(
         zip(IDENTITY_FILES, identity, strict=True)
     )
+    texts[ISSUE_FILE] = json.dumps([uuid.uuid4().hex, Proposal.of(config)])
     for name, text in texts.items():
         write_private(out / "secrets" / name, text, durable=True)
     settings = replace(config.settings, secrets="secrets")

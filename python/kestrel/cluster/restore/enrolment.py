@@ -18,7 +18,8 @@ from kestrel.cluster.config import Config, Node
 from kestrel.cluster.context import Context
 from kestrel.cluster.errors import Garbled
 from kestrel.cluster.etcd import Clause, Etcd, Modified, Put
-from kestrel.cluster.topology import Proposal, Topology
+from kestrel.cluster.proposal import Stance
+from kestrel.cluster.topology import Topology
 from kestrel.core.files import keep_room_for, write_into_kept_room
 from kestrel.errors import KestrelError
 
@@ -55,12 +56,12 @@ def remind(config: Config, restored: Etcd, hosts: Iterable[str]) -> None:
         restored.put(topology.KEY, (entry.value if entry else {}) | new.encode())
 
 
-def _recall(config: Config, node: Node) -> tuple[Topology, Proposal | None]:
+def _recall(config: Config, node: Node) -> tuple[Topology, Stance | None]:
     with contextlib.suppress(OSError, ValueError, TypeError, Garbled):
         # Written twice, so that damage is not taken for an edit of the cluster file.
         first, second = json.loads((node.dir / _FILE).read_text())
         if first == second and first[0] == config.settings.id:
-            return Topology.decode(first[1]), Proposal(*first[2])
+            return Topology.decode(first[1]), Stance.decode(*first[2:])
     return Topology(), None
 
 
@@ -70,9 +71,11 @@ class Enrolment:
     def __init__(self, config: Config, node: Node) -> None:
         self._config, self._node, self._path = config, node, node.dir / _FILE
         self._lock = threading.Lock()
-        #: The topology as the node last saw it, and what its file last proposed.
+        #: The topology as the node last saw it, and what it last proposed.
         self._known = Topology()
-        self._proposed: Proposal | None = None
+        self._proposed: Stance | None = None
+        #: What it proposes, once it has enrolled.
+        self.stance = Stance.of(config)
         #: Whether the disk has refused those.
         self._is_unsaved = False
 
@@ -80,6 +83,13 @@ class Enrolment:
         """Gives the record whatever it lacks of this node's memory and its file. Call it before the node joins."""
         with self._lock:
             known, earlier = (self._known, self._proposed) if self._proposed else self._recall()
+            self.stance = stance = self.stance.after(earlier)
+            if stance.proposal != stance.file and stance != self._proposed:
+                log.warning(
+                    "%s was issued without the racks or copies that were set on this host, which go on counting: "
+                    "set them in the administrator's file too, and issue it again",
+                    self._config.path,
+                )
             while True:
                 entry = etcd.get(topology.KEY)
                 old, unchanged = Topology.of(entry), [Modified(topology.KEY, entry.modified if entry else 0)]
@@ -88,19 +98,20 @@ class Enrolment:
                     others = {each.key: each.value for each in etcd.list(membership.NODES, fast=True)}
                     others.pop(membership.NODES + self._node.name, None)
                     running = list(others.values())
-                    new = new.with_file(self._config, self._node.host, earlier, running)
+                    before = earlier.proposal if earlier else None
+                    new = new.with_file(self._config, self._node.host, before, running, stance.proposal)
                 if new == old:
                     break
                 _await_the_forgotten(etcd, old, new, known, unchanged)
                 write = Put(topology.KEY, (entry.value if entry else {}) | new.encode())
                 if etcd.txn(unchanged, [write], idempotent=True).succeeded:
                     break
-            self._known, self._proposed = new, Proposal.of(self._config)
+            self._known, self._proposed = new, stance
             self._remember()
 
     def follow(self, context: Context) -> None:
         """Keeps the disk's copy up to date, and the node's file in the record, until the node's stay ends."""
-        mirror, digest = context.membership, Proposal.of(self._config).digest
+        mirror, digest = context.membership, self.stance.proposal.digest
         if self._known.files.keys() - {digest}:
             self.enrol(context.etcd)  # The last nodes with another file may have restarted together.
         seen, members = self._known, None
@@ -125,12 +136,12 @@ class Enrolment:
         """Whether the node's folder shows that it is this cluster's, and no disk that another has used."""
         return self._recall()[1] is not None
 
-    def _recall(self) -> tuple[Topology, Proposal | None]:
+    def _recall(self) -> tuple[Topology, Stance | None]:
         return _recall(self._config, self._node)
 
     def _remember(self) -> None:
         if self._is_unsaved or self._recall() != (self._known, self._proposed):
-            memory = self._config.settings.id, self._known.encode(), self._proposed
+            memory = self._config.settings.id, self._known.encode(), *(self._proposed or ())
             try:
                 write_into_kept_room(self._path, json.dumps([memory] * 2))
             except OSError as error:  # A node whose disk is full must still join, and serve what it has.
