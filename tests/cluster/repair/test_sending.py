@@ -1,5 +1,7 @@
 """A copy arrives with all that its holder needs, and neither a silent etcd nor a broken link keeps the next one waiting."""
 
+import threading
+
 from kestrel import _native
 from kestrel.cluster import membership
 from kestrel.cluster.catalog import keys
@@ -10,6 +12,7 @@ from kestrel.cluster.repair.repair import Repair
 from kestrel.cluster.repair.scrub import Scrubber
 from kestrel.cluster.repair.sender import Sender
 from kestrel.cluster.restore.labels import Labels
+from kestrel.core.background import keep_running
 
 from tests.cluster.repair.test_maintenance import copy_list
 from tests.cluster.repair.test_partners import LEASE_SECONDS, stopped
@@ -51,8 +54,8 @@ def test_a_taker_that_has_heard_nothing_from_etcd_knows_that_the_folder_was_seal
     """The test is the sender. The nodes do no maintenance, and so make no marks of their own."""
     rig = start_rig(3, maintenance_seconds=3600)
     folder = rig.client.ingest("cards", rig.points(500)).folder
-    ((name, (first, _)),) = rig.listed().items()
-    members = membership.members(rig.etcd)
+    ((name, (first, lost)),) = rig.listed().items()
+    members = {node: member for node, member in membership.members(rig.etcd).items() if node != lost}
     repair = Repair(first, members, (), Disk(rig.config.nodes[first].dir), rig.config.store_client())
     taker = repair.place(copy_list(rig, name), [members[first].peer])
     assert labels_of(rig, taker.name).was_sealed(folder)
@@ -80,10 +83,13 @@ def test_a_node_that_alone_cannot_reach_its_partner_gets_one_that_stays(start_ri
         lists = ({e.key: e for e in rig.etcd.list(prefix)} for prefix in (keys.MANIFESTS, keys.COPIES))
         repair = Repair(first, members, (), disk, rig.config.store_client(), {unheard})
         sender.send(repair, Holdings(first, *lists).listed, lambda: False)
-        sender.record()
         return {*rig.listed()[name]}
 
-    rig.until(lambda: holders_after_a_pass() == members.keys())
+    keep_running("listing", sender.record, done := threading.Event(), pause=0)
+    try:
+        rig.until(lambda: holders_after_a_pass() == members.keys())
+    finally:
+        done.set()
 
 
 def test_an_orphan_is_copied_although_its_other_holder_has_been_away_since_before_the_restore(start_rig):

@@ -1,8 +1,10 @@
 """What the catalog expects of one node, beside what its disk has."""
 
+from collections import defaultdict
 from collections.abc import Iterator, Mapping
 from collections.abc import Set as AbstractSet
 from functools import cached_property
+from itertools import chain
 from typing import NamedTuple
 
 from kestrel.cluster.catalog import catalog, keys
@@ -49,21 +51,49 @@ class Holdings:
         copies: Mapping[str, Entry],
         earlier: "Holdings | None" = None,
     ):
-        """The manifests that `earlier` has seen are not decoded again."""
+        """It decodes only the records that have changed since `earlier`: during a repair, some change all the time."""
         self._node, self.manifests, self.copies = node, manifests, copies
-        self._moved = catalog.moved_copies(copies.values())
+        before = earlier.copies if earlier else {}
+        self._moved: dict[str, dict[str, Copies]] = dict(earlier._moved) if earlier else {}
+        changed = catalog.moved_copies(entry for key, entry in copies.items() if before.get(key) is not entry)
+        for folder, lists in changed.items():
+            self._moved[folder] = self._moved.get(folder, {}) | lists
+        removed: dict[str, set[str]] = defaultdict(set)
+        for key in before.keys() - copies.keys():
+            folder, name = key.removeprefix(keys.COPIES).split("/", 1)
+            removed[folder].add(name)
+        for folder, names in removed.items():
+            if rest := {name: at for name, at in self._moved.pop(folder).items() if name not in names}:
+                self._moved[folder] = rest
+
         self._sealed: dict[str, _Sealed] = {}
-        known: dict[str, _Sealed] = earlier._sealed if earlier else {}
+        #: By folder and name, the files that the catalog places on this node.
+        self._listed: dict[str, dict[str, Holding]] = {}
         for key, entry in manifests.items():
             folder = key.removeprefix(keys.MANIFESTS)
             # An etcd that was set back to the middle of a job has it seal its folder a second time.
-            is_same = folder in known and known[folder].packed == entry.value
-            self._sealed[folder] = known[folder] if is_same else _Sealed(entry.value, node)
+            if earlier and folder in earlier._sealed and earlier._sealed[folder].packed == entry.value:
+                self._sealed[folder], self._listed[folder] = earlier._sealed[folder], earlier._listed[folder]
+                if folder in changed or folder in removed:
+                    self._relist(folder, {*changed.get(folder, ()), *removed.get(folder, ())})
+            else:
+                self._sealed[folder], self._listed[folder] = _Sealed(entry.value, node), {}
+                self._relist(folder, {*self._sealed[folder].first_here, *self._moved.get(folder, ())})
+
+    def _relist(self, folder: str, names: set[str]) -> None:
+        listed, moved = dict(self._listed[folder]), self._moved.get(folder, {})
+        here = set()
+        for name in names:
+            listed.pop(name, None)
+            at = moved.get(name)
+            if self._node in at.nodes + at.leaving if at else name in self._sealed[folder].first_here:
+                here.add(name)
+        self._listed[folder] = listed | {each.file.name: each for each in self._holdings(folder, here, {})}
 
     @cached_property
     def listed(self) -> list[Holding]:
         """The files that the catalog places on this node, whatever its disk has."""
-        return list(self.compare({}))
+        return list(chain.from_iterable(map(dict.values, self._listed.values())))
 
     @cached_property
     def partners(self) -> set[str]:
@@ -93,11 +123,13 @@ class Holdings:
     def compare(self, listing: Listing) -> Iterator[Holding]:
         """Each file of a sealed folder that the catalog places on this node, or that `listing` shows
         there."""
-        for folder, sealed in self._sealed.items():
-            found, moved = listing.get(folder, {}), self._moved.get(folder, {})
-            moved_here = {name for name, at in moved.items() if self._node in at.nodes + at.leaving}
-            names = (sealed.first_here - moved.keys()) | moved_here | found.keys()
-            for name, file in sealed.files(names).items():
-                copies = moved.get(name) or Copies(file.nodes)
-                revision = self.copies[keys.copies(folder, name)].modified if name in moved else 0
-                yield Holding(folder, file, copies, found.get(name) == file.checksum, revision)
+        for folder, listed in self._listed.items():
+            found = listing.get(folder, {})
+            yield from self._holdings(folder, listed.keys() | found.keys(), found)
+
+    def _holdings(self, folder: str, names: AbstractSet[str], found: Mapping[str, str]) -> Iterator[Holding]:
+        moved = self._moved.get(folder, {})
+        for name, file in self._sealed[folder].files(names).items():
+            copies = moved.get(name) or Copies(file.nodes)
+            revision = self.copies[keys.copies(folder, name)].modified if name in moved else 0
+            yield Holding(folder, file, copies, found.get(name) == file.checksum, revision)
