@@ -230,7 +230,7 @@ def _add_host(arguments: argparse.Namespace) -> None:
     _say_how_to_start(config.path.parent)
     if config.control_hosts != old.control_hosts:
         print(
-            "It is among the first five hosts, so give the others the new file, and restart them one at a time."
+            "It is among the first five hosts, so issue the others their folders, and restart them one at a time."
         )
 
 

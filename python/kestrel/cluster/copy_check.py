@@ -169,7 +169,8 @@ def check_folder(
 ) -> Finding:
     """Whether every file of a sealed folder is read back, now, from enough nodes to meet `rule`.
 
-    The default is the cluster's own rule. It makes no copy. Raises `NotFoundError` if the folder has been deleted.
+    The default is the cluster's own rule, which counts no node that is leaving, as for an acknowledgement.
+    It makes no copy. Raises `NotFoundError` if the folder has been deleted.
     """
     check, files = CopyCheck(client), catalog.locate(etcd, folder)
     for _ in range(_ATTEMPTS):
@@ -192,9 +193,13 @@ def _check_files(
 ) -> Finding:
     nodes = _Nodes.read(etcd)
     wanted = rule or Redundancy.of(nodes.members.values())
+    holders = nodes.members
+    if not rule:
+        members, draining = membership.stores_and_draining(etcd)
+        holders = {name: m for name, m in members.items() if name not in draining and not m.notice_seconds}
 
     def is_safe(file: DurableFile) -> bool:
-        return check.is_safe(present(file.nodes, nodes.members), folder, file, wanted)
+        return check.is_safe(present(file.nodes, holders), folder, file, wanted)
 
     answers = list(in_parallel(is_safe, files, NODES_ASKED_AT_ONCE))
     worst = Finding(Verdict.YES)

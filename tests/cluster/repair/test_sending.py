@@ -6,6 +6,7 @@ from kestrel import _native
 from kestrel.cluster import membership
 from kestrel.cluster.catalog import keys
 from kestrel.cluster.catalog.manifest import Copies, DurableFile
+from kestrel.cluster.copy_check import ONE_COPY, Verdict, check_folder
 from kestrel.cluster.disk import Disk
 from kestrel.cluster.repair.holdings import Holding, Holdings
 from kestrel.cluster.repair.repair import Repair
@@ -103,6 +104,23 @@ def test_an_orphan_is_copied_although_its_other_holder_has_been_away_since_befor
     no_repair.unlink()
     taker = min(rig.until(lambda: on_disks(rig, name) - {*holders}))
     assert rig.etcd.get(keys.unheard(away)) and labels_of(rig, taker).find(folder)
+
+
+def test_a_batch_is_not_vouched_for_by_a_holder_that_is_leaving(start_rig):
+    """`ingest --if-changed` asks this. The test writes what notice and `drain` do, so that the node stays."""
+    rig = start_rig(2, lease_seconds=LEASE_SECONDS)
+    folder, _, (first, _) = with_one_file(rig)
+    client, record = rig.config.store_client(), rig.etcd.get(membership.NODES + first)
+
+    def is_safe(*rule) -> bool:
+        return check_folder(client, rig.etcd, folder, *rule).verdict is Verdict.YES
+
+    assert is_safe()
+    rig.etcd.put(keys.draining(first), True)
+    assert not is_safe() and is_safe(ONE_COPY)
+    rig.etcd.delete(keys.draining(first))
+    rig.etcd.put(record.key, record.value | {"notice_seconds": 25}, record.lease)
+    assert not is_safe() and is_safe(ONE_COPY)
 
 
 def test_what_the_scrub_has_found_outlasts_a_pass_that_ended_early(tmp_path):
