@@ -6,8 +6,8 @@
 
 **Cause.** The survivor had long taken its partner for lost. Each copy that it made was removed as spare, so it waited longer and longer, and the death changed nothing that it could see.
 
-**Fix.** A copy that has to be made a second time is listed ahead of the unreachable holder, and so stays. No wait is longer than 15 periods. [The design](../designs/copies-that-travel-whole.md) has the options.
+**Fix.** Once its copy has been removed, the sender asks the taker in each pass whether that still reaches the partner, and copies as soon as it does not. No wait is longer than 15 periods. [The design](../designs/copies-that-travel-whole.md) has the options.
 
-**Test.** `test_a_node_that_alone_cannot_reach_its_partner_gets_one_that_stays` in `tests/cluster/repair/test_sending.py`.
+**Test.** `test_a_node_that_cannot_reach_its_partner_rests_until_that_one_is_silent_to_others` in `tests/cluster/repair/test_sending.py`.
 
-**Cost.** After such a link is mended, the files stay with their new holder.
+**Cost.** One small request a second for each partner behind a broken link. After a real loss, files that the first pass left wait up to two seconds more.

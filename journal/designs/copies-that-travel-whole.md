@@ -4,7 +4,7 @@
 fact that the taker holds it, and the work on orphans. Testers of `ba6d3ef2` destroyed two members of etcd and then one more host. Every file survived,
 and a job still committed without an acknowledged batch. Three pieces of code sent copies, and only two of them sent the label.
 
-Only the chosen options were built. The others lost on argument.
+Unless a table says otherwise, the options that lost were not built.
 
 ## The label and the mark
 
@@ -33,13 +33,15 @@ files and their holders. It then watches these holders, and sends the files on b
 ## A broken link
 
 A node that alone cannot reach its partner made a copy, which the taker removed as spare, again and again with a wait of up to ten minutes. It cannot see that
-partner die, since nothing changes for it. Now its second copy goes ahead of the unreachable holder in the file's list. The earliest holders stay, so the taker keeps it.
+partner die, since nothing changes for it. Now, when such a file is short again, the sender asks the taker whether it still reaches the partner, in every pass.
+That is the indirect ping of SWIM. It makes no copy while the answer is yes, and makes them all once it is not. The question is an order to fetch a file that does not exist, so the stores need no new call.
 
 | Option | Why not |
 |---|---|
+| List the second copy ahead of the unreachable holder, so that it stays | This was built first. It needs no question, but a broken link then holds a third copy of each file while it lasts, and moves the files for good. The tester's script, which waits for the stand-ins to go, could not be staged. |
 | End the wait when the partner's lease ends | That takes 10 to 60 s, where 5 are promised. |
 | Publish each node's doubts in etcd | Every node would follow them, and the loss of a rack makes thousands. |
-| Change the order with the first copy | A host that only paused would never get its files back. |
+| Ask a witness before the first copy too | Every real loss would wait two more seconds. |
 
 ## Orphans
 

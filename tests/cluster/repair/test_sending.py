@@ -1,7 +1,6 @@
 """A copy arrives with all that its holder needs, and neither a silent etcd nor a broken link keeps the next one waiting."""
 
-import threading
-
+import pytest
 from kestrel import _native
 from kestrel.cluster import membership
 from kestrel.cluster.catalog import keys
@@ -13,7 +12,6 @@ from kestrel.cluster.repair.repair import Repair
 from kestrel.cluster.repair.scrub import Scrubber
 from kestrel.cluster.repair.sender import Sender
 from kestrel.cluster.restore.labels import Labels
-from kestrel.core.background import keep_running
 
 from tests.cluster.repair.test_maintenance import copy_list
 from tests.cluster.repair.test_partners import LEASE_SECONDS, stopped
@@ -73,24 +71,35 @@ def test_the_files_of_a_node_that_has_left_are_copied_although_etcd_has_stopped_
         rig.until(lambda: len(on_disks(rig, name)) == 3)
 
 
-def test_a_node_that_alone_cannot_reach_its_partner_gets_one_that_stays(start_rig):
+@pytest.mark.parametrize("period_seconds", [0, 3600])
+def test_a_node_that_cannot_reach_its_partner_rests_until_that_one_is_silent_to_others(
+    start_rig, period_seconds
+):
     """The test is that node's sender. The taker reaches both holders, and so finds the first copy spare."""
-    rig = start_rig(3, lease_seconds=LEASE_SECONDS)
+    rig = start_rig(3, lease_seconds=LEASE_SECONDS, repair_after_seconds=3600)
     _, name, (first, unheard) = with_one_file(rig)
-    members = {node: member for node, member in membership.members(rig.etcd).items() if node != unheard}
-    disk, sender = Disk(rig.config.nodes[first].dir), Sender(rig.etcd, 0)
+    members = membership.members(rig.etcd)
+    lost, sender = {unheard: members.pop(unheard)}, Sender(rig.etcd, period_seconds)
+    repair = Repair(first, members, (), Disk(rig.config.nodes[first].dir), rig.config.store_client(), lost)
 
-    def holders_after_a_pass() -> set[str]:
+    def makes_a_copy() -> bool:
         lists = ({e.key: e for e in rig.etcd.list(prefix)} for prefix in (keys.MANIFESTS, keys.COPIES))
-        repair = Repair(first, members, (), disk, rig.config.store_client(), {unheard})
-        sender.send(repair, Holdings(first, *lists).listed, lambda: False)
-        return {*rig.listed()[name]}
+        sender.send(repair, Holdings(first, *lists).listed, lost, lambda: False)
+        is_made = bool(sender.partners())
+        if is_made:
+            sender.record()
+        return is_made
 
-    keep_running("listing", sender.record, done := threading.Event(), pause=0)
-    try:
-        rig.until(lambda: holders_after_a_pass() == members.keys())
-    finally:
-        done.set()
+    def is_at_rest() -> bool:
+        rig.until(lambda: on_disks(rig, name) == {*rig.listed()[name]} == {first, unheard})
+        rig.until(lambda: not copy_list(rig, name).copies.leaving)
+        return not makes_a_copy()
+
+    assert makes_a_copy()
+    rig.until(is_at_rest)
+    with stopped(rig, unheard):
+        rig.until(makes_a_copy)
+        assert len(on_disks(rig, name)) == 3
 
 
 def test_an_orphan_is_copied_although_its_other_holder_has_been_away_since_before_the_restore(start_rig):

@@ -29,9 +29,9 @@ class Backoff:
             self._circumstances, self._waits = circumstances, {}
         return [each for each in wanted if self._waits.get(_key(each), (0, now))[1] <= now]
 
-    def has(self, holding: Holding) -> bool:
-        """Whether it has been tried since the cluster last changed."""
-        return _key(holding) in self._waits
+    def wake(self) -> None:
+        """Ends every wait."""
+        self._waits = {}
 
     def put_off(self, holding: Holding) -> None:
         """Doubles the wait of a file that has just been tried."""

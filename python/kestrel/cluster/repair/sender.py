@@ -15,7 +15,7 @@ import queue
 import threading
 import uuid
 from collections import defaultdict
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Mapping
 from dataclasses import replace
 from typing import NamedTuple
 
@@ -25,7 +25,7 @@ from kestrel.cluster.catalog.copies import CopyList, Overtaken
 from kestrel.cluster.catalog.manifest import Copies, DurableFile
 from kestrel.cluster.disk import NOTES, Disk
 from kestrel.cluster.etcd import Etcd, Get
-from kestrel.cluster.membership import present
+from kestrel.cluster.membership import NODES_ASKED_AT_ONCE, present
 from kestrel.cluster.repair.backoff import Backoff
 from kestrel.cluster.repair.holdings import Holding
 from kestrel.cluster.repair.repair import Repair
@@ -39,6 +39,8 @@ log = logging.getLogger(__name__)
 _COPIES_AT_ONCE = 4
 #: A taker is told of its copies only if etcd has not listed them within this time of the last.
 _LISTING_SECONDS = 0.5
+#: A witness that has not heard from a node in this time is taken to have lost it too.
+_WITNESS_SECONDS = 2.0
 
 
 class _Unlisted(NamedTuple):
@@ -73,8 +75,6 @@ class _ToList(NamedTuple):
     holding: Holding
     #: None for a copy that this node took. Its maintenance sees to that, once etcd answers.
     taker: Member | None = None
-    #: The holders that are to follow the taker in the list.
-    outranked: Iterable[str] = ()
 
 
 class Sender:
@@ -87,14 +87,25 @@ class Sender:
         self._unlisted: dict[str, _Unlisted] = {}
         #: The paths of those whose last taker has yet to be told.
         self._untold: set[str] = set()
+        #: For each lost member, the last node that took a copy in its stead.
+        self._witnesses: dict[str, Member] = {}
 
     def partners(self) -> set[str]:
         """The holders of the files that have a copy which is not listed."""
         with self._changed:
             return {node for each in self._unlisted.values() for node in each.copies.nodes}
 
-    def send(self, repair: Repair, held: Iterable[Holding], is_outdated: Callable[[], bool]) -> None:
-        """Gives each short file one more copy. Those with the fewest come first, and batches before results."""
+    def send(
+        self,
+        repair: Repair,
+        held: Iterable[Holding],
+        lost: Mapping[str, Member],
+        is_outdated: Callable[[], bool],
+    ) -> None:
+        """Gives each short file one more copy. Those with the fewest come first, and batches before results.
+
+        `lost` are the members that `repair` leaves out.
+        """
         self._read_notes(repair.disk)
         with self._changed:
             unlisted = dict(self._unlisted)
@@ -106,6 +117,9 @@ class Sender:
             for each in (*files, *unlisted.values())
             if repair.must_send(each.copies)
         }
+        if heard := self._heard_by_witnesses(repair, short, lost):
+            wider = replace(repair, members={**repair.members, **heard})
+            short = {known: each for known, each in short.items() if wider.must_send(known.copies)}
         due = self._tried.due(short, circumstances=(repair.members, repair.draining))
         due.sort(key=lambda each: (len(present(each.copies.nodes, repair.members)), each.folder))
 
@@ -116,10 +130,8 @@ class Sender:
             holders = sorted(present(known.copies.nodes, repair.members), key=lambda m: m.name != repair.node)
             try:
                 if taker := repair.place(listed, [holder.peer for holder in holders], seed=str(listed)):
-                    # A copy that was made before has been removed as spare, so only this node cannot reach the other
-                    # holder. It would not notice that one's death, and so must be able to rely on the taker.
-                    unheard = [node for node in short[known].holding.copies.nodes if node in repair.lost]
-                    self._note(short[known], taker, unheard if self._tried.has(known) else ())
+                    self._note(short[known], taker)
+                    self._witnesses.update(dict.fromkeys(lost.keys() & known.copies.nodes, taker))
             except OSError as error:
                 log.warning("the repair of %s is put off: %s", listed, error)
             self._tried.put_off(known)
@@ -127,18 +139,43 @@ class Sender:
         list(in_parallel(send_one, due, _COPIES_AT_ONCE))
         self._write_notes(repair)
 
+    def _heard_by_witnesses(
+        self, repair: Repair, short: Iterable[Holding], lost: Mapping[str, Member]
+    ) -> dict[str, Member]:
+        """The lost members that only this node cannot reach. Their stand-ins have been removed as spare, and would be again.
+
+        It asks in every pass, since nothing else tells this node when such a member dies.
+        """
+        self._witnesses = {node: witness for node, witness in self._witnesses.items() if node in lost}
+        checksums = {node: each.file.checksum for each in short for node in each.copies.nodes}
+        client = repair.client.impatient(timeout=_WITNESS_SECONDS)
+
+        def is_heard(node: str) -> bool:
+            """The witness is to fetch a file that no node has. Only one that serves can answer that it is missing."""
+            witness = self._witnesses.pop(node)
+            try:
+                client.copy(witness.peer, f"{NOTES}/none", checksums[node], [lost[node].peer], durable=False)
+            except StoreError as error:
+                if error.kind == "missing":
+                    self._witnesses[node] = witness
+            if node not in self._witnesses:
+                self._tried.wake()
+            return node in self._witnesses
+
+        asked = sorted(self._witnesses.keys() & checksums.keys())
+        answers = in_parallel(is_heard, asked, NODES_ASKED_AT_ONCE)
+        return {node: lost[node] for node, answer in zip(asked, answers, strict=True) if answer}
+
     def record(self) -> None:
         """Lists the next copy that `send` has made, if one comes within a second."""
         try:
-            (folder, file, copies, _, revision), taker, outranked = item = self._to_list.get(timeout=1)
+            (folder, file, copies, _, revision), taker = item = self._to_list.get(timeout=1)
         except queue.Empty:
             return
         listed = CopyList(self._etcd, folder, file, copies, revision)
         try:
             if taker:
                 listed.add(taker)
-                for node in outranked:
-                    listed.put_last(node)
             else:
                 self._etcd.txn(then=[Get(keys.manifest(folder), keys_only=True)])
         except UnavailableError:
@@ -151,11 +188,11 @@ class Sender:
             self._untold.discard(str(listed))
             self._changed.notify_all()
 
-    def _note(self, file: _Unlisted, taker: Member, outranked: Iterable[str]) -> None:
+    def _note(self, file: _Unlisted, taker: Member) -> None:
         with self._changed:
             self._unlisted[file.path] = file._replace(takers=(*file.takers, taker.name))
             self._untold.add(file.path)
-        self._to_list.put(_ToList(file.holding, taker, outranked))
+        self._to_list.put(_ToList(file.holding, taker))
 
     def _write_notes(self, repair: Repair) -> None:
         by_taker: dict[str, list[_Unlisted]] = defaultdict(list)
