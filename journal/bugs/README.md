@@ -407,6 +407,12 @@ The entries go by component. Within each, those that lost data, gave a wrong ans
 ## Stores, repair, notice and `drain`
 
 - [`drain` waited for jobs that had nothing to do with the node](drain-waited-for-jobs-in-vain.md)
+- **Lost data:** [Repair slept for minutes after a broken link](repair-slept-after-a-broken-link.md)
+- **Lost data:** [Without etcd, repair copied a file and not its label](repair-without-etcd-lost-the-label.md)
+- **Lost data:** [Orphans kept one copy while a host was away](orphans-waited-for-an-absent-host.md)
+- [The scrub forgot a bad copy if the members changed in that pass](scrub-forgot-its-findings.md)
+- [`ingest --if-changed` counted holders that were leaving](if-changed-counted-leaving-holders.md)
+- [A large cluster mended itself slowly](large-cluster-mended-slowly.md)
 - [A moment without threads ended a node's repair for good](panic-ended-a-background-loop.md)
 - **Lost data:** [Hosts with notice left with their last copies during a restore](notice-during-a-restore.md)
 - **Lost data:** [Both copies lay in one rack while the hosts' files differed](both-copies-in-one-rack.md)
@@ -440,6 +446,7 @@ The entries go by component. Within each, those that lost data, gave a wrong ans
 ## Hosts, credentials and upgrades
 
 - **Wrong answer:** [An older client broke a newer cluster](older-client-broke-a-newer-cluster.md)
+- **Lost data:** [Issuing folders again undid a change of copies or racks](issue-undid-copies-and-racks.md)
 - **Security:** [A stranger's long headers took a node's memory](long-headers-took-a-nodes-memory.md)
 - **Security:** [Another Ray's token in the shell opened the cluster, even after `rotate`](another-rays-token-opened-the-cluster.md)
 - **Lost data:** [`up --set copies=3` left an existing cluster with two](up-ignored-settings.md)

@@ -137,6 +137,8 @@ Each entry records one decision: the problem, the options with their numbers, th
 | [many-batches](many-batches.md) | What must not grow with 12,000 batches? | A request to etcd, and the cost of one ingest. | Yes. |
 | [when-a-host-leaves](when-a-host-leaves.md) | When may a host with notice leave? | Once hosts that stay have read back every stored file on its disks. | Yes. |
 | [repair-window](repair-window.md) | How can repair begin before a lease ends? | Nodes ping the few hosts with which they share files. | Yes. |
+| [copies-that-travel-whole](copies-that-travel-whole.md) | How does repair go on without etcd, or behind a broken link? | A copy brings its label, its mark and its holders. A witness says when the partner is really gone. | Yes. |
+| [issued-files](issued-files.md) | Which edit counts when a folder is issued again? | Each host merges what has changed in its own file and in the issued one. | Yes. |
 | [write-offs](write-offs.md) | What keeps two catalogs apart after a restore? | An operator's word, before the restore leaves out hosts that could run one. Pairs and pledges are gone. | Yes. |
 | [declared-identity](declared-identity.md) | How does a cluster know that a row is not new? | The user declares it, by ids, a key or a first id. A matrix's ids are its row numbers. | Yes, but for its threshold. |
 | [row-numbers](row-numbers.md) | When are two different vectors one row, and where does a batch stand after a restore? | Only under an id or key that the sender wrote. No batch gets ahead of the orphans. | Yes. |
