@@ -479,6 +479,8 @@ The entries go by component. Within each, those that lost data, gave a wrong ans
 
 ## etcd and the catalog
 
+- [`etcd replace` with its hosts swapped reported success](swapped-hosts-passed-for-a-repeat.md)
+- [`status` named neither a missing third member, nor the way past a dead one](status-lacked-two-remedies.md)
 - **Lost data:** [A deletion by an earlier release looked just like damage](deletions-without-tombstones.md)
 - **Wrong answer:** [One member of the user's etcd was believed if few were listed](one-listed-member-believed.md)
 - **Wrong answer:** [A damaged member of etcd was served for ever](damaged-etcd-member.md)
@@ -522,6 +524,9 @@ The entries go by component. Within each, those that lost data, gave a wrong ans
 
 - **Lost data:** [Restoring the latest backup deleted a batch that an older one had brought back](latest-backup-deleted-a-revived-batch.md)
 - **Lost data:** [A second adoption advised dropping the only copy](second-adoption-advised-a-drop.md)
+- [Two catalogs acknowledged after growth, a retirement or an upgrade](two-sides-counted-other-hosts.md)
+- [On two hosts, a restore beside an empty disk could wait for ever](refill-raced-a-restore.md)
+- [A backup waited for a dead member for ever](backup-waited-for-a-dead-member.md)
 - **Lost data:** [Full disks forgot the hosts that were added](full-disks-forgot-added-hosts.md)
 - **Lost data:** [A remake let go of the batch that an adopted result held](remake-lost-the-pin.md)
 - **Lost data:** [A batch whose drop no node remembered passed for a copy of its successor](forgotten-drop.md)

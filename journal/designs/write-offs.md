@@ -1,5 +1,7 @@
 # A restore asks the operator, and ordinary work asks nobody
 
+[Seats](seats.md) have since replaced this design.
+
 **The problem.** A host that a restore leaves out may be dead, or cut off and still running the old catalog. Earlier releases tried to settle that without a person
 ([the first entry](../bugs/cut-off-members-acknowledge.md) has the protocol). Control hosts wrote each other off on their disks and in the catalog, made pledges, and counted
 by noted sizes. Every command, ingest and commit took a census of the hosts, twice if it gave up files. That was 770 lines, and a second consensus protocol.

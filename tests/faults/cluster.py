@@ -101,7 +101,7 @@ class Cluster:
         file.write_text("\n\n".join(tables))
         return file
 
-    def start(self, hosts: list[Host]) -> None:
+    def start(self, hosts: list[Host], *options: str) -> None:
         """Runs `kestrel host` wherever it is not running."""
         for host in hosts:
             if host in self.gone or (host in self._supervisors and _is_running(self._supervisors[host])):
@@ -109,7 +109,7 @@ class Cluster:
             (self._logs / host.name).mkdir(parents=True, exist_ok=True)
             with (self._logs / host.name / "host.log").open("a") as log:
                 self._supervisors[host] = subprocess.Popen(
-                    [*host.enter, self._kestrel, "host", "--name", host.name],
+                    [*host.enter, self._kestrel, "host", "--name", host.name, *options],
                     env={**self.environment, **host.environment},
                     stdout=log,
                     stderr=log,

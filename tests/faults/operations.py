@@ -161,7 +161,7 @@ class Operations:
                 client.export(job)
 
     def old_members_return(self, fault: Fault, rng: Random) -> None:
-        """The members are off while the catalog is restored on the other two control hosts, and acknowledges a batch.
+        """The members are replaced while the catalog is restored, moves to the other two control hosts, and acknowledges a batch.
 
         Then they return with their disks, while the new members are frozen or off. Two clients try them: one
         that has seen the restored catalog, and one that has not. Whatever either is told must stand. The
@@ -175,10 +175,16 @@ class Operations:
             new = [host for host in self._control if host not in old]
             self._insist("backup", backup)
             with actions.power_loss(cluster, Victim(old), rng):
-                self._insist("etcd", "write-off", *(host.name for host in old))
-                self._insist("restore", backup, "--without", *(host.name for host in old), on=rng.choice(new))
-                batch = workload.new_batch()
-                self._until("an ingest after a restore", lambda: client.ingest(batch).ok)
+                founder = rng.choice(new)
+                if self._kestrel("restore", backup, on=founder).returncode != 7:
+                    raise Stuck("a restore went without the members")
+            with self._stand_ins(old):
+                self._insist("restore", backup, on=founder)
+                members = cluster.etcd_hosts(self._until("status", lambda: self._json("status")))
+                for host in (host for host in new if host not in members):
+                    self._insist("etcd", "replace", next(h.name for h in members if h in old), host.name)
+            batch = workload.new_batch()
+            self._until("an ingest after a restore", lambda: client.ingest(batch).ok)
             with rng.choice([actions.pause_host, actions.power_loss])(cluster, Victim(new), rng):
                 cluster.start(old)
                 time.sleep(10)
@@ -189,7 +195,6 @@ class Operations:
                 if newcomer.run(job, workload.jobs[job]).ok:
                     newcomer.export(job)
             cluster.start(cluster.hosts)
-            self._insist("etcd", "add", rng.choice(old).name)
             self._until("whole after a restore", lambda: not ails(self._json("status")))
             client.batches()
             if workload.run(client, job).ok:
@@ -306,6 +311,25 @@ class Operations:
     def _has_all_copies(self) -> bool:
         status = self._json("status")
         return bool(status) and not status["short_of_copies"]
+
+    @contextlib.contextmanager
+    def _stand_ins(self, hosts: list[Host]) -> Iterator[None]:
+        """Empty machines without nodes have the names of those hosts. Then they are off, with their old disks."""
+        for host in hosts:
+            entries = list(host.disk.path.glob(f"{host.name}*"))
+            (host.disk.path / "replaced").mkdir()
+            for entry in entries:
+                entry.rename(host.disk.path / "replaced" / entry.name)
+        self._cluster.start(hosts, "--no-nodes", "--linger")
+        yield
+        for host in hosts:
+            host.kill()
+            self._cluster.before_reboot(host)
+            for entry in list(host.disk.path.glob(f"{host.name}*")):
+                shutil.rmtree(entry)
+            for entry in list((host.disk.path / "replaced").iterdir()):
+                entry.rename(host.disk.path / entry.name)
+            (host.disk.path / "replaced").rmdir()
 
     def _destroy_catalog(self, hosts: list[Host]) -> None:
         """The data of those members. No other host is restarted."""

@@ -11,7 +11,6 @@ from kestrel.cluster.config import Config
 from kestrel.cluster.jobs import client as jobs
 from kestrel.cluster.jobs import expiry, starting
 from kestrel.cluster.jobs.window import Window
-from kestrel.cluster.restore import gate
 from kestrel.cluster.storage import ingest
 from kestrel.cluster.storage.drop import drop
 from kestrel.cluster.storage.feed import EMPTY_FEED, Feed, ingest_feed
@@ -50,7 +49,7 @@ class Client:
     @property
     def _etcd(self) -> etcd.Etcd:
         """For one call, which ends if the catalog is restored under it."""
-        return gate.passed(self._config, self._connection.anew())
+        return self._connection.anew()
 
     def __repr__(self) -> str:
         return f"<Client of {self._config.path}>"

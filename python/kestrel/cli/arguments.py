@@ -203,13 +203,12 @@ def add_cluster_command(commands, name: str, run, summary: str, description: str
 
 
 def connect(arguments: argparse.Namespace):
-    """The configuration and the etcd of the cluster that the arguments name. See `restore.gate` for what it refuses."""
+    """The configuration and the etcd of the cluster that the arguments name."""
     from kestrel.cluster import etcd
     from kestrel.cluster.config import Config
-    from kestrel.cluster.restore import gate
 
     config = Config.load(arguments.cluster)
-    return config, gate.passed(config, etcd.connect(config))
+    return config, etcd.connect(config)
 
 
 def add_result_argument(parser: argparse.ArgumentParser) -> None:

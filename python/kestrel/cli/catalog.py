@@ -34,13 +34,7 @@ def register(commands) -> None:
     )
     add = parser.add_argument
     add("source", metavar="FILE", type=Path, help="a backup; or a member's data folder, HOST_DIR/etcd/data")
-    add(
-        "--without",
-        nargs="+",
-        default=[],
-        metavar="HOST",
-        help="those of the first five that are switched off; two or more need `kestrel etcd write-off` first",
-    )
+    add("--without", nargs="+", help=argparse.SUPPRESS)
     add("--overwrite", action="store_true", help="even though etcd is working")
     add("--name", metavar="HOST", help="this host (default: the one whose address is this machine's)")
 
@@ -90,16 +84,10 @@ def register(commands) -> None:
     parser = add_cluster_command(actions, "add", _replace, "add a member, while there are fewer than three")
     parser.add_argument("new", metavar="NEW", help="the host to join, which must be up")
     parser.set_defaults(old=None)
-    parser = add_cluster_command(
-        actions,
-        "write-off",
-        _write_off_control_hosts,
-        "let a restore go without some of the first five hosts, which are off",
-        "Your word that no catalog runs on them, and that they will not return while cut off from the restored one. "
-        "The hosts that are running hold it, each until it restarts or hears from them. "
-        "If they are only cut off, two catalogs may then both acknowledge.",
-    )
-    parser.add_argument("hosts", nargs="+", metavar="HOST")
+    parser = actions.add_parser("write-off")  # Listed nowhere, since it only refuses.
+    add_cluster_option(parser)
+    parser.add_argument("hosts", nargs="*")
+    parser.set_defaults(run=_refuse_to_go_without)
     parser = add_cluster_command(
         actions,
         "vouch",
@@ -153,13 +141,13 @@ def _backup(arguments: argparse.Namespace) -> None:
 def _restore(arguments: argparse.Namespace) -> None:
     from kestrel.cluster.restore.backup import restore
 
+    if arguments.without:
+        _refuse_to_go_without(arguments)
     config = _config(arguments)
     host = arguments.name or _this_host(config)
     _clean_up_on_signals()
-    is_live = restore(config, host, arguments.source, arguments.without, arguments.overwrite)
+    is_live = restore(config, host, arguments.source, arguments.overwrite)
     print("The catalog is restored." if is_live else "The catalog is restored once you start the hosts.")
-    if len(config.hosts) > 1 and {each.name for each in config.control_hosts} <= {host, *arguments.without}:
-        print("etcd has one member, and no node joins before it has two: `kestrel etcd add HOST`.")
     print("When all nodes are up, `kestrel orphans` lists the batches and results that are newer.")
 
 
@@ -188,11 +176,13 @@ def _replace(arguments: argparse.Namespace) -> None:
     print(f"{arguments.new} is a member of etcd, and votes.")
 
 
-def _write_off_control_hosts(arguments: argparse.Namespace) -> None:
-    from kestrel.cluster.etcd.write_offs import write_off
+def _refuse_to_go_without(_: argparse.Namespace) -> None:
+    from kestrel.cluster.etcd.cold_start import START_EVERY_SEAT
 
-    write_off(_config(arguments), arguments.hosts)
-    print(f"A restore may now go without {', '.join(arguments.hosts)}.")
+    raise InputError(
+        f"0.6 has neither `restore --without` nor `etcd write-off`. Before a restore, {START_EVERY_SEAT}. "
+        "To retire a host, `kestrel drain` is enough"
+    )
 
 
 def _vouch(arguments: argparse.Namespace) -> None:

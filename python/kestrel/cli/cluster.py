@@ -232,6 +232,8 @@ def _add_host(arguments: argparse.Namespace) -> None:
         print(
             "It is among the first five hosts, so issue the others their folders, and restart them one at a time."
         )
+    if len(old.hosts) < 3 and not config.settings.etcd_endpoints:
+        print("Then run `kestrel etcd add HOST` until etcd has three members, or it survives no loss of one.")
 
 
 def _issue(arguments: argparse.Namespace) -> None:

@@ -109,9 +109,8 @@ NOTES: dict[str, str] = {
         This host and two others become the members of etcd: the former members if they answer, and otherwise hosts
         in different racks that have 70 MB free and are not drained. Commands that are under way exit with 7.
 
-        If the cluster has a retired control host, a restore that goes without two or more needs two control hosts
-        that are not retired, and must run on one of them. Start them with empty disks if need be. After restoring a
-        backup from before a host was retired, drain it and write it off again.
+        It needs every control host that is not retired. If none of their disks is left to tell who was retired, it
+        needs those too. After restoring a backup from before a host was retired, drain it again.
 
         A batch that the backup lists but whose files are gone cannot be mended: drop it, and ingest its feed again.
         Once `status` is well, you may remove `HOST_DIR/etcd/aside-*`. Such a folder can be restored like a backup.

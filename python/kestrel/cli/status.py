@@ -57,12 +57,11 @@ def _state(arguments: argparse.Namespace) -> dict:
     from kestrel.cluster import etcd
     from kestrel.cluster.config import Config
     from kestrel.cluster.monitoring import cluster_state
-    from kestrel.cluster.restore import gate
 
     config = Config.load(arguments.cluster)
     catalog = etcd.connect(config)
     catalog.patience = 3  # For an etcd that is absent. A busy one is waited for as by any command.
-    return cluster_state(config, catalog) | {"may_be_replaced": gate.doubt(config, catalog)}
+    return cluster_state(config, catalog) | {"may_be_replaced": None}
 
 
 def _lines(state: dict):
@@ -94,6 +93,8 @@ def _lines(state: dict):
             yield "        if a member's host is gone for good: kestrel etcd replace OLD NEW"
         if len(state["etcd"]) == 1 < len(state["hosts"]):
             yield "        no node joins before it has a second member: kestrel etcd add HOST"
+        elif len(state["etcd"]) == 2 < len(state["hosts"]):
+            yield "        with two members, it survives the loss of neither: kestrel etcd add HOST"
     for alarm in state["etcd_alarms"]:
         yield f"ALARM   etcd refuses every write ({alarm}): {ALARM_REMEDIES.get(alarm, 'see its log')}"
     if state["etcd_refuses_compaction"]:

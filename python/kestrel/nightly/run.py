@@ -18,7 +18,7 @@ from kestrel.cluster.catalog.manifest import Batch
 from kestrel.cluster.config import Config
 from kestrel.cluster.jobs.expiry import expire
 from kestrel.cluster.jobs.starting import Request
-from kestrel.cluster.restore import completeness, gate
+from kestrel.cluster.restore import completeness
 from kestrel.cluster.storage.results import JobResult
 from kestrel.core import extras
 from kestrel.core.batch_order import date_of
@@ -276,11 +276,11 @@ class _Night:
     def _patiently(self, act: Callable[[etcd.Etcd], Answer]) -> Answer:
         for pause in self._settings.retry_pauses:
             try:
-                return act(gate.passed(self._config, self._connection.anew()))
+                return act(self._connection.anew())
             except _PASSING as error:
                 self._warn(f"{error}; trying again in {pause:g} s")
                 time.sleep(pause)
-        return act(gate.passed(self._config, self._connection.anew()))
+        return act(self._connection.anew())
 
     @contextlib.contextmanager
     def _noting_faults(self, day: date) -> Iterator[None]:

@@ -72,6 +72,28 @@ def test_the_last_member_that_answers_names_the_way_out():
 
 
 def test_a_restore_makes_a_retired_host_a_member_only_if_there_is_no_other():
-    reports = {name: Report(1, list("abc"), is_voter=True) for name in "abde"}
-    assert successors(reports, "a", list("abcde"), ["c"], {}, {"d"}) == list("abe")
-    assert successors(reports, "a", list("abcde"), ["c", "e"], {}, {"d"}) == list("abd")
+    reports, racks = {name: disk(1, retired="d") for name in "abde"}, dict.fromkeys("abcde", "")
+    assert successors(reports, "a", racks) == list("abe")
+    del reports["e"]
+    assert successors(reports, "a", racks) == list("abd")
+
+
+def test_a_host_gives_up_its_seat_only_by_every_note_and_only_if_it_is_no_member():
+    def seats(**reports):
+        return "".join(cold_start.seats("abcde", reports))
+
+    assert seats(a=disk(1, retired="de"), b=EMPTY) == "abc"
+    assert seats(a=disk(1, retired="de"), b=disk(1, retired="e")) == "abcd"
+    assert seats(a=disk(1, "abd", retired="de")) == "abcd"
+    assert seats(a=EMPTY, b=EMPTY, c=EMPTY) == "abcde"
+
+
+def test_two_members_that_wait_for_the_third_name_the_vouch_that_lets_them_go_on():
+    allowed, reason = cold_start.starters({"a": disk(5), "c": disk(5, is_trusted=True)}, "abc")
+    assert not allowed and "`kestrel etcd vouch a c`" in reason
+
+
+def test_an_empty_disk_is_not_filled_from_a_member_that_a_restore_is_about_to_stop():
+    old = disk(5, "ab", is_running=True)
+    assert cold_start.last_voter({"a": old, "b": EMPTY}, "ab") == "a"
+    assert not cold_start.last_voter({"a": old._replace(generation=2, is_unstarted=True), "b": EMPTY}, "ab")

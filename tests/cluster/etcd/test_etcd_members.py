@@ -200,18 +200,17 @@ def test_a_disk_replaced_while_the_other_members_are_paused_starts_nothing(start
     assert held_by_each_member(cluster) == ["kept"] * 3
 
 
-def test_a_member_that_missed_a_restore_sets_its_catalog_aside_and_can_be_added(start_cluster, tmp_path):
+def test_a_member_that_missed_a_restore_sets_its_catalog_aside_and_joins(start_cluster, tmp_path):
     cluster = start_cluster(3)
     etcd = connect(cluster.config, patience=120)
     etcd.put("test", "saved")
     cluster.kestrel("backup", tmp_path / "backup")
     etcd.put("test", "undone")
     crash(cluster, "host2")
-    cluster.kestrel("restore", tmp_path / "backup", "--overwrite", "--without", "host2")
+    cluster.kestrel("restore", tmp_path / "backup", "--overwrite")
     cluster.up()
     cluster.wait_for(lambda _: kept_aside(cluster, "host2"))
-    assert voters(cluster.status()) == ["host0", "host1"]
-    cluster.kestrel("etcd", "add", "host2")
+    cluster.wait_for(lambda status: len(voters(status)) == 3)
     assert held_by_each_member(cluster) == ["saved"] * 3
 
 

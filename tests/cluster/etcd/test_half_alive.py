@@ -225,7 +225,6 @@ def test_a_cold_start_does_not_wait_for_a_spare_host_that_was_retired(start_clus
     cluster = start_cluster(4, lease_seconds=4)
     if is_dead:
         crash(cluster, "host3")
-        cluster.kestrel("etcd", "write-off", "host3")
     cluster.kestrel("drain", "node3")
     cluster.wait_for(
         lambda _: not is_dead or all(each.retired for each in ask_hosts(cluster.config).values())
@@ -244,7 +243,7 @@ def test_a_host_stays_retired_through_a_restore(start_cluster, tmp_path, backup,
     cluster.kestrel("drain", "node3")
     crash(cluster, "host3")
     cluster.kestrel("backup", tmp_path / "backup")
-    cluster.kestrel("restore", tmp_path / backup, "--overwrite", "--without", "host3")
+    cluster.kestrel("restore", tmp_path / backup, "--overwrite")
     marks = {"node3"} if backup == "backup" else set()
     for host in staying:  # As each supervisor does within a second.
         RetiredHosts(cluster.config, host).update(marks)

@@ -3,15 +3,14 @@
 import contextlib
 import signal
 import socket
+from functools import partial
 from pathlib import Path
 
-from kestrel.cluster.etcd import connect
-from kestrel.cluster.etcd.disk import ask_hosts
+from kestrel.cluster.etcd import connect, connect_to
 from kestrel.cluster.etcd.members import DESIRED_MEMBERS, members
-from kestrel.errors import InputError
+from kestrel.errors import InputError, KestrelError
 
 from tests.cluster.conftest import Rig
-from tests.cluster.etcd.test_etcd_members import crash, start_hosts
 from tests.cluster.host.test_bad_peers import succeeds
 
 
@@ -25,15 +24,18 @@ def is_drafting(folder: Path) -> bool:
     return False
 
 
-def test_a_restore_that_is_killed_leaves_no_etcd_and_one_member_is_not_replaced(start_cluster, tmp_path):
+def is_removed(cluster, etcd, host: str) -> bool:
+    with contextlib.suppress(KestrelError):
+        if not (member := members(cluster.config, etcd).get(host)):
+            return True
+        etcd.call(etcd.client.remove, member.id)
+    return False
+
+
+def test_a_restore_that_is_killed_leaves_no_etcd(start_cluster, tmp_path):
     cluster = start_cluster(3)
     cluster.kestrel("backup", tmp_path / "backup")
-    crash(cluster, "host1", "host2")
-    cluster.kestrel("etcd", "write-off", "host1", "host2")
-    restore, folder = (
-        ("restore", tmp_path / "backup", "--without", "host1", "host2"),
-        cluster.dir / "host0/etcd",
-    )
+    restore, folder = ("restore", tmp_path / "backup", "--overwrite"), cluster.dir / "host0/etcd"
     for number in (signal.SIGTERM, signal.SIGKILL):
         (failpoints := tmp_path / number.name).mkdir()
         (failpoints / "restore.drafted").touch()
@@ -46,9 +48,17 @@ def test_a_restore_that_is_killed_leaves_no_etcd_and_one_member_is_not_replaced(
         Rig.until(lambda: not is_drafting(folder))
         assert number == signal.SIGKILL or not any(folder.glob(".draft-*"))
 
-    assert "etcd add" in cluster.kestrel(*restore).stdout
-    start_hosts(cluster, "host1", "host2")
-    Rig.until(lambda: len(ask_hosts(cluster.config)) == 3)
+    cluster.kestrel(*restore)
+
+
+def test_the_only_member_is_not_replaced(start_cluster):
+    """0.5 could leave one member of three hosts, after a restore."""
+    cluster = start_cluster(3)
+    etcd = connect(cluster.config, patience=120)
+    etcd.put(DESIRED_MEMBERS, etcd.get(DESIRED_MEMBERS).value | {"hosts": ["host0"]})
+    own = connect_to(cluster.config, ["host0"], patience=120)
+    for host in ("host1", "host2"):
+        Rig.until(partial(is_removed, cluster, own, host))
     Rig.until(lambda: "a second member: kestrel etcd add" in cluster.kestrel("status", check=False).stdout)
     refused = cluster.kestrel("etcd", "replace", "host0", "host1", check=False)
     assert refused.returncode == InputError.exit_code and "etcd add host1" in refused.stderr

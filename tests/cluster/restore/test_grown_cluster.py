@@ -5,17 +5,16 @@ from dataclasses import replace
 
 import pytest
 from kestrel.cluster.config import HOST_PORTS, NODE_PORTS
-from kestrel.cluster.etcd.disk import ask_hosts
 from kestrel.cluster.host.layout import reserve_ports
 from kestrel.cluster.restore.enrolment import remembered
 
-from tests.cluster.etcd.test_etcd_members import crash, start_hosts, wait_until_waiting
+from tests.cluster.etcd.test_etcd_members import crash, start_hosts
 from tests.cluster.restore.test_replaced_catalog import (
     NEW,
     OLD,
     assert_that_a_restore_is_refused,
     ingest,
-    restore_without,
+    restore_beside_stand_ins,
     start_and_back_up,
     take_away,
     until,
@@ -80,31 +79,29 @@ def test_a_restore_by_a_file_of_three_does_not_overlook_added_control_hosts(star
     refused = old.kestrel("restore", tmp_path / "backup", "--overwrite", check=False)
     assert refused.returncode == 7 and "lacks host3, host4" in refused.stderr
     assert_that_a_restore_is_refused(new, tmp_path / "backup", OLD[0], NEW)
-    restore_without(new, tmp_path / "backup", OLD[0], NEW)
+    restore_beside_stand_ins(new, tmp_path / "backup", OLD[0], NEW)
     wait_for_nodes_on(old, OLD)
     ingest(old, "restored", 0)
 
 
-def test_a_catalog_that_was_restored_on_one_host_of_three_grows_only_on_an_operators_word(
-    start_cluster, tmp_path
-):
-    """The two that are left out may still run the old catalog, which has never heard of the added hosts."""
+def test_added_hosts_never_make_a_majority_of_the_members(start_cluster, tmp_path):
+    """The first three could be rebuilt, and restored by their old file, while those two went on."""
     old = start_and_back_up(start_cluster, 3, tmp_path)
-    take_away(old, *OLD[1:])
-    assert_that_a_restore_is_refused(old, tmp_path / "backup", OLD[0], OLD[1:])
-    restore_without(old, tmp_path / "backup", OLD[0], OLD[1:])
-    new, present = with_added_hosts(old, 3, 4), [OLD[0], *NEW]
-    crash(old, OLD[0])
-    start_hosts(new, *present)
+    new = with_added_hosts(old, 3, 4)
+    crash(old, *OLD)
+    start_hosts(new, *OLD, *NEW)
     try:
-        wait_until_waiting(new, OLD[:1], "kestrel etcd vouch")
-        until(lambda: len(ask_hosts(new.config)) == 3)
-        new.kestrel("etcd", "vouch", OLD[0])
-        until(lambda: "write-off host1 host2" in new.kestrel("etcd", "add", NEW[0], check=False).stderr)
-        assert_that_a_restore_is_refused(new, tmp_path / "backup", OLD[0], OLD[1:])
-        new.kestrel("etcd", "write-off", *OLD[1:])
-        new.kestrel("etcd", "add", NEW[0])
-        wait_for_nodes_on(new, present)
-        ingest(new, "grown", 0)
+        wait_for_nodes_on(new, [*OLD, *NEW])
+        until(lambda: not new.kestrel("etcd", "replace", "host0", "host3", check=False).returncode)
+        refused = new.kestrel("etcd", "replace", "host1", "host4", check=False)
+        assert refused.returncode == 3 and "only one of host3, host4" in refused.stderr
+        new.kestrel("restore", tmp_path / "backup", "--overwrite", "--name", "host4")
+        assert [member["host"] for member in new.status()["etcd"]] == ["host1", "host2", "host4"]
     finally:
-        crash(new, *present)
+        crash(new, *OLD, *NEW)
+
+
+def test_a_cluster_that_has_grown_from_two_hosts_asks_for_a_third_member(start_cluster):
+    old = start_cluster(2)
+    assert "etcd add" not in old.kestrel("status").stdout
+    assert "kestrel etcd add HOST" in with_added_hosts(old, 2).kestrel("status").stdout

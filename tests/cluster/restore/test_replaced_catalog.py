@@ -1,5 +1,6 @@
 """A catalog that a restore replaced, and whose members return with their disks intact."""
 
+import contextlib
 import json
 import shutil
 import time
@@ -7,27 +8,29 @@ import time
 import kestrel
 import numpy as np
 import pytest
+from kestrel.cluster.config import Host
 from kestrel.cluster.etcd import connect, connect_to
 from kestrel.cluster.etcd.disk import EtcdDisk, ask_hosts
 from kestrel.cluster.etcd.retirement import RetiredHosts
 from kestrel.cluster.membership import NODES
 from kestrel.cluster.processes import ProcessRegistry
+from kestrel.cluster.restore.backup import restore
 from kestrel.core.system import pausing
 from kestrel.errors import UnavailableError
 
-from tests.cluster.etcd.test_etcd_members import crash, kept_aside, start_hosts, wait_until_waiting
+from tests.cluster.etcd.test_etcd_members import crash, kept_aside, start_hosts, voters, wait_until_waiting
 
 OLD, NEW = ["host0", "host1", "host2"], ["host3", "host4"]
 
 
 @pytest.fixture
 def restored(start_cluster, tmp_path):
-    """Six hosts. The catalog was restored on `NEW` while `OLD` were off, and has acknowledged a batch."""
+    """Six hosts. The catalog was restored beside stand-ins for `OLD`, moved to `NEW`, and has acknowledged a batch."""
     cluster = start_cluster(6, lease_seconds=4)
     ingest(cluster, "saved", 0)
     cluster.kestrel("backup", tmp_path / "backup")
     crash(cluster, *OLD)
-    restore_without(cluster, tmp_path / "backup", NEW[0], OLD)
+    restore_beside_stand_ins(cluster, tmp_path / "backup", NEW[0], OLD)
     cluster.wait_for(lambda status: sum(bool(node["worker_pid"]) for node in status["nodes"]) == 3)
     ingest(cluster, "after", 100)
     return cluster
@@ -67,7 +70,7 @@ def test_old_members_wait_for_the_hosts_that_may_hold_a_newer_catalog(restored):
         assert not any(report.is_running for report in reports())
         assert "host3, host4, where a restore" in restored.kestrel("status", check=False).stderr
     until(lambda: all(kept_aside(restored, host) for host in OLD))
-    restored.kestrel("etcd", "add", "host0")
+    restored.wait_for(lambda status: voters(status) == ["host1", *NEW])
     assert batches(restored) == ["after", "saved"]
 
 
@@ -97,7 +100,7 @@ def test_whoever_saw_the_restored_catalog_refuses_the_old_one_after_a_restart(re
 
     start_hosts(restored, *NEW)
     until(lambda: all(kept_aside(restored, host) for host in OLD))
-    restored.wait_for(lambda status: [member["host"] for member in status["etcd"]] == NEW)
+    restored.wait_for(lambda status: voters(status) == ["host1", *NEW])
     assert batches(restored) == ["after", "saved"]
 
 
@@ -117,7 +120,7 @@ def test_a_second_restore_that_leaves_out_the_hosts_of_the_first_is_refused(rest
 
 
 def test_a_restore_can_be_repeated_while_the_same_hosts_are_off(restored, tmp_path):
-    restored.kestrel("restore", tmp_path / "backup", "--overwrite", "--name", NEW[0], "--without", *OLD)
+    restore_beside_stand_ins(restored, tmp_path / "backup", NEW[0], OLD)
     wait_for_nodes_on(restored, [*NEW, "host5"])
     ingest(restored, "again", 200)
 
@@ -172,19 +175,43 @@ def wait_for_nodes_on(cluster, hosts):
     cluster.wait_for(lambda status: [n["host"] for n in status["nodes"] if n["state"] == "up"] == hosts)
 
 
-def restore_without(cluster, backup, host, without):
-    cluster.kestrel("etcd", "write-off", *without)
-    return cluster.kestrel("restore", backup, "--overwrite", "--name", host, "--without", *without)
+@contextlib.contextmanager
+def stand_ins(cluster, hosts):
+    """Empty machines have the names of those hosts, which are off. Afterwards the old disks are back in their places."""
+    config = cluster.config
+    folders = [each.dir for host in hosts for each in (config.hosts[host], *config.nodes_on(host))]
+    moved = {folder: folder.rename(f"{folder}-replaced") for folder in folders if folder.exists()}
+    command, quiet = ("host", "--no-nodes", "--linger", "--name"), {"stdout": None, "stderr": None}
+    cluster.children += [cluster.popen(*command, host, **quiet) for host in hosts]
+    until(lambda: len(ask_hosts(config, hosts)) == len(hosts))
+    yield
+    crash(cluster, *hosts)
+    for folder in folders:
+        shutil.rmtree(folder, ignore_errors=True)
+    for folder, aside in moved.items():
+        aside.rename(folder)
 
 
-def assert_that_a_restore_is_refused(cluster, backup, host, without, named=()):
-    """It asks for a write-off of the `named` hosts, which by default are all that it would go `without`."""
+def restore_beside_stand_ins(cluster, backup, host, off):
+    """Two members end up on hosts that are not `off`, so the catalog outlasts the stand-ins."""
+    staying = [each.name for each in cluster.config.control_hosts if each.name not in off]
+    until(lambda: len(ask_hosts(cluster.config, staying)) == len(staying))
+    with stand_ins(cluster, off):
+        cluster.kestrel("restore", backup, "--overwrite", "--name", host)
+        members = {*EtcdDisk(cluster.config, host).report().members}
+        if len(leaving := members & {*off}) > 1:
+            move = "etcd", "replace", min(leaving), min({*staying} - members)
+            until(lambda: not cluster.kestrel(*move, check=False).returncode)
+
+
+def assert_that_a_restore_is_refused(cluster, backup, host, silent):
+    """As it is where each host is a machine, whose disk the command cannot read."""
     disk = EtcdDisk(cluster.config, host)
     generation = disk.report().generation
-    reply = cluster.kestrel(
-        "restore", backup, "--overwrite", "--name", host, "--without", *without, check=False
-    )
-    assert reply.returncode == 7 and f"`kestrel etcd write-off {' '.join(named or without)}`" in reply.stderr
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setattr(Host, "is_on_loopback", False)
+        with pytest.raises(UnavailableError, match=f"^{', '.join(silent)} may hold a catalog: start every"):
+            restore(cluster.config, host, backup, overwrite=True)
     assert disk.report().generation == generation
 
 
@@ -207,7 +234,7 @@ def test_after_a_power_cut_that_one_host_does_not_survive_it_is_enough_to_vouch(
 
 
 def test_vouching_outlives_no_restart(start_cluster, tmp_path):
-    """The word was true when it was given, and so was the write-off. host3 has since forgotten the restore."""
+    """The word was true when it was given, and host3 has since forgotten the restore."""
     cluster = start_and_back_up(start_cluster, 5, tmp_path)
     crash(cluster, *OLD)
     for host in OLD:  # One at a time, so that none can start on the word.
@@ -216,7 +243,7 @@ def test_vouching_outlives_no_restart(start_cluster, tmp_path):
         cluster.kestrel("etcd", "vouch", host)
         assert ask_hosts(cluster.config, [host], exact=True)[host].is_trusted
         crash(cluster, host)
-    restore_without(cluster, tmp_path / "backup", NEW[0], OLD)
+    restore_beside_stand_ins(cluster, tmp_path / "backup", NEW[0], OLD)
     take_away(cluster, *NEW)
     cluster.env["XDG_STATE_HOME"] = str(tmp_path / "newcomer")
     cluster.wipe("node3")
@@ -239,27 +266,32 @@ def test_a_cold_start_waits_again_for_a_host_whose_drain_was_undone(start_cluste
 def test_a_drain_that_is_undone_while_it_waits_for_the_hosts_does_not_succeed(start_cluster):
     cluster = start_cluster(4, lease_seconds=600)
     unwritable = RetiredHosts(cluster.config, "host1").path
-    unwritable.mkdir()
+    until(unwritable.exists)
+    with paused(cluster, ["host1"]):
+        unwritable.unlink()
+        unwritable.mkdir()
     drain = cluster.popen("drain", "node3")
-    until(lambda: "host3" in RetiredHosts(cluster.config, "host0").read())
+    until(lambda: RetiredHosts(cluster.config, "host0").read() == ["host3"])
     cluster.kestrel("drain", "node3", "--undo")
     _, said = drain.communicate()
     assert drain.returncode == 4 and "undone meanwhile" in said
 
 
-def test_a_catalog_that_was_restored_on_one_host_of_three_answers_once_it_has_a_second(
+def test_a_catalog_that_was_restored_on_one_host_of_three_answers_once_all_have_yielded(
     start_cluster, tmp_path
 ):
     cluster = start_cluster(3, lease_seconds=4)
     ingest(cluster, "saved", 0)
     cluster.kestrel("backup", tmp_path / "backup")
     crash(cluster, "host1", "host2")
-    restore_without(cluster, tmp_path / "backup", "host0", OLD[1:])
+    assert "once you start" in cluster.kestrel("restore", tmp_path / "backup", "--overwrite").stdout
+    start_hosts(cluster, "host1")
+    wait_until_waiting(cluster, OLD[:2], "waits for host2 to give up")
     commands = [("drop", "d", "saved"), ("batches", "d", "--cluster", cluster.dir / "read-only")]
     for child in [cluster.popen(*command) for command in commands]:
-        assert "only one member" in child.communicate()[1] and child.returncode == 7
-    start_hosts(cluster, "host1")
-    until(lambda: not cluster.kestrel("etcd", "add", "host1", check=False).returncode)
+        assert child.communicate() and child.returncode == 7
+    start_hosts(cluster, "host2")
+    wait_for_nodes_on(cluster, OLD)
     assert batches(cluster) == ["saved"]
 
 

@@ -6,8 +6,7 @@ functions of `kestrel.cluster.etcd.cold_start`. The model supplies the world aro
 
 - A pause or a partition is not a state. At each of its steps, a host hears from any subset of those that are on.
 - A catalog acknowledges whenever two of its voters run, which is the most that etcd and the nodes would allow.
-- The operator restores at any moment, on any host, and names in `--without` the hosts that are off.
-  They are written off where that is needed, and yet may return at once from the first restore. During a second they stay off, as docs/recovery.md demands.
+- The operator restores at any moment, on any host, whichever others are off: the command's own checks only spare a wait.
 - Spare hosts may be retired.
 - Logs all end at the same place: `test_quorum.py` varies those. States that differ only in names count as one.
 """
@@ -26,9 +25,8 @@ FOUNDED = 1
 
 
 class Host(NamedTuple):
-    #: The generations whose desired members name this host, and the unstarted ones whose `--without` does.
+    #: The generations whose desired members name this host.
     member_of: tuple[int, ...] = ()
-    left_out_of: tuple[int, ...] = ()
     #: On its disk.
     generation: int = 0
     is_unstarted: bool = False
@@ -37,7 +35,6 @@ class Host(NamedTuple):
     is_on: bool = True
     is_running: bool = False
     is_trusted: bool = False
-    was_off_with_unstarted: bool = False
     #: As every host has noted.
     is_retired: bool = False
 
@@ -76,14 +73,10 @@ def reports_of(world: World) -> dict[str, Report]:
 
     def report(host: Host) -> Report:
         members = tuple(name for name, each in named if host.generation in each.member_of)
-        without = tuple(name for name, each in named if host.generation in each.left_out_of)
         plain = Report(
             host.generation, members, bool(host.generation), (1, 1), host.is_running, host.is_trusted
         )
-        full = plain._replace(
-            seen=host.seen, retired=world.retired, without=without if host.is_unstarted else None
-        )
-        return cold_start.as_reported(full, host.generation if host.was_off_with_unstarted else 0)
+        return plain._replace(seen=host.seen, retired=world.retired, is_unstarted=host.is_unstarted)
 
     return {name: report(host) for name, host in named if host.is_on}
 
@@ -100,7 +93,7 @@ def step(
     reports = dict(heard)
     host = host._replace(seen=max(report.seen for report in reports.values()))
     if cold_start.is_superseded(reports[me], latest := cold_start.latest_generation(reports)):
-        return Host(host.member_of, host.left_out_of, seen=host.seen, is_retired=host.is_retired)
+        return Host(host.member_of, seen=host.seen, is_retired=host.is_retired)
     if host.is_running:
         return host
     running = [report for report in reports.values() if report.is_running and report.generation == latest]
@@ -112,59 +105,45 @@ def step(
         return host._replace(generation=latest, is_running=True)
     if not has_quorum and me in cold_start.starters(reports, names)[0]:
         is_trusted = host.is_trusted or host.is_unstarted
-        return host._replace(
-            is_running=True, is_trusted=is_trusted, is_unstarted=False, was_off_with_unstarted=False
-        )
+        return host._replace(is_running=True, is_trusted=is_trusted, is_unstarted=False)
     return host
 
 
 def events(world: World, restores: int, spoiled_disks: int) -> Iterator[tuple[str, World]]:
     """Everything that can happen next."""
     reports = reports_of(world)
-    under_way = {
-        host.generation for host in world.hosts if host.is_unstarted and not host.was_off_with_unstarted
-    }
     for index, (me, host) in enumerate(zip(world.names, world.hosts, strict=True)):
         if not host.is_on:
-            if not (world.latest > FOUNDED + 1 and under_way & set(host.left_out_of)):
-                yield "start", world.with_host(index, is_on=True)
+            yield "start", world.with_host(index, is_on=True)
             if world.spoiled_disks < spoiled_disks:
                 spoiled = world._replace(spoiled_disks=world.spoiled_disks + 1)
-                spoiled = spoiled.with_host(index, is_unstarted=False, was_off_with_unstarted=False)
+                spoiled = spoiled.with_host(index, is_unstarted=False)
                 yield "lost disk", spoiled.with_host(index, generation=0, seen=0)
                 for old in set(host.member_of) & world.grown:
                     yield "old disk", spoiled.with_host(index, generation=old, seen=old * (old > FOUNDED))
             continue
         stopped = {"is_on": False, "is_running": False, "is_trusted": False}
-        yield "stop", world.with_host(index, **stopped, was_off_with_unstarted=host.is_unstarted)
+        yield "stop", world.with_host(index, **stopped)
         others = [item for item in reports.items() if item[0] != me]
         subsets = (each for size in range(len(others) + 1) for each in itertools.combinations(others, size))
         for after in {
             step(world.names, world.grown, me, host, ((me, reports[me]), *heard)) for heard in subsets
         } - {host}:
             yield "step", world.with_host(index, **after._asdict())
-        if world.latest < FOUNDED + restores and may_restore(me, reports, world):
+        if world.latest < FOUNDED + restores:
             yield "restore", restore(world, index, reports)
-
-
-def may_restore(me: str, reports: dict[str, Report], world: World) -> bool:
-    if not world.retired or len(world.names) - len(reports) < 2:
-        return True
-    return me in cold_start.founders(reports, world.retired)
 
 
 def restore(world: World, index: int, reports: dict[str, Report]) -> World:
     """The clock orders restores that know nothing of each other."""
-    new, without = world.latest + 1, [name for name in world.names if name not in reports]
-    members = cold_start.successors(reports, world.names[index], world.names, without, {})
+    new = world.latest + 1
+    seats = {name: Report() for name in cold_start.seats(world.names, reports)}
+    members = cold_start.successors(seats | reports, world.names[index], dict.fromkeys(world.names, ""))
     hosts = tuple(
-        host._replace(
-            member_of=host.member_of + (new,) * (name in members),
-            left_out_of=host.left_out_of + (new,) * (name in without),
-        )
+        host._replace(member_of=host.member_of + (new,) * (name in members))
         for name, host in zip(world.names, world.hosts, strict=True)
     )
-    founder = Host(hosts[index].member_of, hosts[index].left_out_of, new, is_unstarted=True, seen=new)
+    founder = Host(hosts[index].member_of, new, is_unstarted=True, seen=new)
     founder = founder._replace(is_retired=hosts[index].is_retired)
     return world._replace(hosts=hosts, latest=new).with_host(index, **founder._asdict())
 
@@ -172,11 +151,9 @@ def restore(world: World, index: int, reports: dict[str, Report]) -> World:
 def settled(world: World) -> World:
     """After every catalog that can has served. Drops what no longer matters, so that equal worlds compare equal."""
     serving = world.serving()
-    unstarted = {host.generation for host in world.hosts if host.is_unstarted}
     hosts = (
         host._replace(
             is_trusted=host.is_trusted or (host.is_running and host.generation in serving),
-            left_out_of=tuple(each for each in host.left_out_of if each in unstarted),
         )
         for host in world.hosts
     )
@@ -215,7 +192,7 @@ def story_of(world: World, causes: dict) -> list[str]:
     return story
 
 
-@pytest.mark.parametrize(("hosts", "restores", "spoiled_disks"), [(5, 1, 1), (4, 2, 0)])
+@pytest.mark.parametrize(("hosts", "restores", "spoiled_disks"), [(5, 1, 1), (4, 2, 0), (4, 1, 3)])
 def test_two_catalogs_never_both_acknowledge(hosts, restores, spoiled_disks):
     story, worlds = explore(hosts, restores, spoiled_disks)
     print(f"{len(worlds)} worlds")
@@ -231,21 +208,9 @@ def test_a_cold_start_need_not_hear_from_retired_hosts(retired, spoiled_disks):
     assert story is None
 
 
-def test_the_model_finds_a_restore_on_a_retired_host(monkeypatch):
-    monkeypatch.setattr(cold_start, "founders", lambda able, _: [*able])
-    assert explore(hosts=5, restores=1, spoiled_disks=0, retired=1)[0]
-
-
-def test_the_model_finds_a_restore_on_retired_hosts_alone(monkeypatch):
-    rule = cold_start.founders
-    monkeypatch.setattr(cold_start, "founders", lambda able, retired: rule(able, retired) or [*able])
-    assert explore(hosts=5, restores=1, spoiled_disks=0, retired=2)[0]
-
-
 def test_the_model_finds_old_members_that_start_without_hearing_from_every_host(monkeypatch):
     monkeypatch.setattr(cold_start, "_cannot_be_replaced", lambda *_: True)
-    story, _ = explore(hosts=5, restores=1, spoiled_disks=0)
-    assert story and story[:4] == ["stop", "stop", "stop", "restore"], story
+    assert explore(hosts=4, restores=1, spoiled_disks=2)[0]
 
 
 def test_the_model_finds_a_restored_catalog_that_starts_while_the_old_one_runs(monkeypatch):
@@ -253,20 +218,10 @@ def test_the_model_finds_a_restored_catalog_that_starts_while_the_old_one_runs(m
     assert explore(hosts=5, restores=1, spoiled_disks=0)[0]
 
 
-def test_the_model_finds_a_restore_that_starts_late_beside_a_newer_one(monkeypatch):
-    monkeypatch.setattr(cold_start, "as_reported", lambda report, _: report)
-    assert explore(hosts=4, restores=2, spoiled_disks=0)[0]
-
-
-def test_the_model_finds_that_four_hosts_of_five_are_not_enough(monkeypatch):
+def test_the_model_finds_that_one_silent_seat_cannot_be_excused(monkeypatch):
     """This is why one dead spare host makes a cold start wait for a person."""
     rule = cold_start._cannot_be_replaced
     monkeypatch.setattr(
-        cold_start, "_cannot_be_replaced", lambda ranked, heard: len(heard) > 3 or rule(ranked, heard)
+        cold_start, "_cannot_be_replaced", lambda ranked, heard: len(heard) > 2 or rule(ranked, heard)
     )
-    assert explore(hosts=5, restores=1, spoiled_disks=0)[0]
-
-
-def test_the_model_finds_a_restore_of_which_only_one_awaited_host_knows(monkeypatch):
-    monkeypatch.setattr(cold_start, "founders", lambda able, retired: [*able.keys() - retired])
-    assert explore(hosts=5, restores=1, spoiled_disks=1, retired=1)[0]
+    assert explore(hosts=4, restores=1, spoiled_disks=3)[0]

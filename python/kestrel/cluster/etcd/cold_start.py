@@ -4,17 +4,22 @@ Raft assumes that a disk never forgets, and nothing on a disk shows that it was 
 old member and a lagging one could elect a leader that lacks acknowledged writes. So the hosts compare their
 logs, and the first two to start always include the furthest. The third joins once they have a leader.
 
-Nor does a disk show that the catalog was restored elsewhere while its host was off. So a host that has been off
-first hears from every control host that is not retired, and a restored catalog starts only once those
-that are on have given up the old.
+Nor does a disk show that the catalog was restored elsewhere while its host was off. So a restore and a cold start
+wait for the same hosts, the `seats`, and for every one of them: a restored catalog starts once each has given up the old,
+and members that have been off start once none tells of a restore. Any one seat that remembers is then enough.
+A dead seat is never excused: another machine takes its name. journal/designs/seats.md has the reasons.
 
-These functions are pure, and `tests/cluster/restore/test_restore_model.py` runs them through every order of events.
+These functions are pure, and the two models in `tests/cluster/restore/` run them through every order of events.
 """
 
-from collections.abc import Collection, Mapping, Sequence
+from collections.abc import Collection, Iterable, Mapping, Sequence
 from typing import NamedTuple
 
 VOTERS = 3
+START_EVERY_SEAT = (
+    "start every control host; for one that is dead, give another machine its name and address, "
+    "and run `kestrel host --no-nodes --linger` there"
+)
 
 
 class Report(NamedTuple):
@@ -38,16 +43,14 @@ class Report(NamedTuple):
     waiting: str = ""
     #: The newest restored generation that the host has ever heard of. See `fence`.
     seen: int = 0
-    #: Set only on a restored catalog that has not started yet: the hosts that the operator said were off.
-    without: Sequence[str] | None = None
-    #: The hosts that an operator has written off, and that have not answered since. See `write_offs`.
-    written_off: Sequence[str] = ()
+    #: It holds a restored catalog that has not started yet.
+    is_unstarted: bool = False
     #: Why etcd last failed to start here, in its own words if it had any. Empty once it serves.
     failure: str = ""
     #: Its disk is too full for a new member.
     lacks_room: bool = False
-    #: The hosts that its disk has as retired. See `retirement`.
-    retired: Sequence[str] = ()
+    #: The hosts that its disk has as retired, or None if it has no note of that. See `retirement`.
+    retired: Sequence[str] | None = None
     #: The control hosts of the cluster file that its supervisor read.
     hosts: Sequence[str] = ()
 
@@ -62,49 +65,42 @@ def is_superseded(report: Report, latest: int) -> bool:
     return 0 < report.generation < latest
 
 
-def as_reported(report: Report, generation_at_start: int) -> Report:
-    """A host's report, given what its disk held when it came up.
+def seats(hosts: Iterable[str], reports: Mapping[str, Report]) -> list[str]:
+    """Those of the control `hosts` that may hold the catalog: all, but for silent ones that every note has as retired.
 
-    A restore's `without` lapses if its own host goes off, since those hosts may then be on, and restore again.
+    One host that knows better is enough to keep a seat, and so is a list of members that names it.
     """
-    has_lapsed = report.without and report.generation == generation_at_start and not report.is_trusted
-    return report._replace(without=()) if has_lapsed else report
+    notes = [report.retired for report in reports.values() if report.retired is not None]
+    kept = {*reports}.union(*(report.members for report in reports.values()))
+    return [host for host in hosts if host in kept or not notes or any(host not in note for note in notes)]
+
+
+def may_be_members(members: Iterable[str], added: Collection[str]) -> bool:
+    """Hosts that were `added` after the founding never make a majority, since an older file or backup lacks them."""
+    return sum(host in added for host in {*members}) <= 1
 
 
 def successors(
-    reports: dict[str, Report],
-    host: str,
-    hosts: Sequence[str],
-    without: Sequence[str],
-    racks: Mapping[str, str],
-    retired: Collection[str] = (),
+    reports: dict[str, Report], host: str, racks: Mapping[str, str], added: Collection[str] = ()
 ) -> list[str]:
-    """The members of a catalog that is restored on `host`: former members before the other control `hosts`.
+    """The members of a catalog that is restored on `host`: former members before the other hosts of `racks`.
 
-    If they must change, a host in a rack that has fewer members comes first. One that `racks` lacks gains nothing by that.
-    A host that lacks room, or is `retired`, is taken only if there is no other.
+    If they must change, a host in a rack that has fewer members comes first.
+    A host that lacks room, or is retired, is taken only if there is no other.
     """
-    candidates = dict.fromkeys([host, *newest(reports).members, *hosts])
-    able = [name for name in candidates if name in reports and name not in without]
+    former = newest(reports).members
+    retired = {name for report in reports.values() for name in report.retired or ()}
+    able = [name for name in dict.fromkeys([host, *former, *racks]) if name in reports]
     fit = [name for name in able if name == host or not (reports[name].lacks_room or name in retired)]
-    able = fit + [name for name in able if name not in fit][: max(0, VOTERS - len(fit))]
-    if {*able[:VOTERS]} == {*newest(reports).members}:
-        return able[:VOTERS]
-    places = [racks.get(name, racks.get(host, "")) for name in able]
-    earlier_in_rack = {name: places[:index].count(places[index]) for index, name in enumerate(able)}
-    return sorted(able, key=earlier_in_rack.__getitem__)[:VOTERS]
-
-
-def founders(able: Mapping[str, Report], retired: Collection[str]) -> list[str]:
-    """Those of the `able` hosts from which members that return would hear of a restore before they start.
-
-    They wait for a retired host only if it is a member too. One other host is too few, since a retired one could be
-    its second voter, and its own disk could forget.
-    """
-    awaited = [name for name in able if name not in retired or able[name].is_voter]
-    if retired and len(awaited) < 2:
-        return []
-    return [name for name in awaited if name not in retired] or awaited
+    if {*fit[:VOTERS]} != {*former}:
+        places = [racks[name] for name in fit]
+        earlier_in_rack = {name: places[:index].count(places[index]) for index, name in enumerate(fit)}
+        fit.sort(key=earlier_in_rack.__getitem__)
+    chosen: list[str] = []
+    for name in dict.fromkeys([*fit, *able]):
+        if len(chosen) < VOTERS and may_be_members([*chosen, name], added):
+            chosen.append(name)
+    return chosen
 
 
 def newest(reports: dict[str, Report]) -> Report:
@@ -120,26 +116,34 @@ def voters(reports: dict[str, Report]) -> list[str]:
     return [host for host in ranked if host in latest.members]
 
 
-def starters(reports: dict[str, Report], hosts: Sequence[str]) -> tuple[set[str], str]:
-    """Who may start, given the reports of those control `hosts` that answered, and what the others wait for.
+def last_voter(reports: dict[str, Report], hosts: Sequence[str]) -> str | None:
+    """The host that runs the only voter's disk which is left, if all `hosts` answer.
 
-    A host that all of them have as retired is not waited for.
+    While a restored catalog has not started, what runs on its host is the old one.
     """
+    if len(reports) == len(hosts) and len(found := voters(reports)) == 1:
+        return found[0] if reports[found[0]].is_running and not reports[found[0]].is_unstarted else None
+    return None
+
+
+def starters(reports: dict[str, Report], hosts: Sequence[str]) -> tuple[set[str], str]:
+    """Who may start, given the reports of those control `hosts` that answered, and what the others wait for."""
     if all(report.is_blank for report in reports.values()):
         return set(), "no host that answers has seen it: if the cluster is new, run `kestrel etcd found` once"
     if not (ranked := voters(reports)):
         return set(), "no host that answers has its data: start the others, or `kestrel restore` a backup"
-    if reports[ranked[0]].without is not None:
-        return _first_start(ranked[0], reports, hosts)
+    if reports[ranked[0]].is_unstarted:
+        return _first_start(ranked[0], reports, seats(hosts, reports))
     allowed, reason = _furthest(ranked, reports)
-    retired = {*hosts}.intersection(*(report.retired for report in reports.values()))
-    silent = [host for host in hosts if host not in reports and host not in retired]
+    silent = [host for host in seats(hosts, reports) if host not in reports]
     if allowed and silent and not _cannot_be_replaced(ranked, reports):
-        return set(), (
-            f"it waits for {', '.join(silent)}, where a restore may have replaced this catalog: start them, or if "
-            f"you are sure that none did, `kestrel etcd vouch {' '.join(sorted(ranked))}`"
-        )
+        reason = f"it waits for {', '.join(silent)}, where a restore may have replaced this catalog"
+        return set(), f"{reason}: start them, or if you are sure that none did, {_vouch(ranked)}"
     return allowed, reason
+
+
+def _vouch(hosts: Iterable[str]) -> str:
+    return f"`kestrel etcd vouch {' '.join(sorted(hosts))}`"
 
 
 def _cannot_be_replaced(ranked: list[str], reports: dict[str, Report]) -> bool:
@@ -150,17 +154,19 @@ def _cannot_be_replaced(ranked: list[str], reports: dict[str, Report]) -> bool:
 
 
 def _first_start(founder: str, reports: dict[str, Report], hosts: Sequence[str]) -> tuple[set[str], str]:
-    """A restored catalog starts once every other host is off, or has durably given up all older ones."""
+    """A restored catalog starts once each of the other `hosts` has durably given up all older ones."""
     new = reports[founder]
 
     def has_yielded(host: str) -> bool:
         if not (report := reports.get(host)):
-            return host in new.without
+            return False
         return report.seen == new.generation and not report.generation and not report.is_running
 
     if late := [host for host in hosts if host != founder and not has_yielded(host)]:
-        remedy = "start them, or switch them off and restore again with --without"
-        return set(), f"the restored catalog waits for {', '.join(late)} to give up the old one: {remedy}"
+        return (
+            set(),
+            f"the restored catalog waits for {', '.join(late)} to give up the old one: {START_EVERY_SEAT}",
+        )
     return {founder}, f"it waits for {founder} to start the restored catalog"
 
 
@@ -177,6 +183,8 @@ def _furthest(ranked: list[str], reports: dict[str, Report]) -> tuple[set[str], 
         reason = f"it waits for {', '.join(absent or ranked[:1])}, which may hold its newest data"
         if len(fit) == 1:
             reason += f"; if no other member can be started with its disk, `kestrel restore` on {fit[0]}"
+        elif fit:
+            reason += f"; if it stays away, and you are sure that the others' disks are no old copies, {_vouch(fit)}"
         return trusted if len(trusted) >= 2 else set(), reason
     first |= {host for host in fit if reports[host].is_running}
     if len(first) < 2:

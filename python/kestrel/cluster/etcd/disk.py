@@ -52,7 +52,8 @@ class EtcdDisk:
                     _last_position(wal) if exact else (0, 0),
                 )
                 if not self._other_owner(data, note):
-                    return Report(*note[:3], position, seen=seen, without=note[3] if note[3:] else None)
+                    is_unstarted = note[3:4] not in ([], [None])  # Up to 0.5, it was a list of hosts.
+                    return Report(*note[:3], position, seen=seen, is_unstarted=is_unstarted)
         traces = [self.data, *self.folder.glob("aside-*"), *self._traces]
         return Report(is_blank=not seen and not any(path.exists() for path in traces), seen=seen)
 
@@ -69,9 +70,9 @@ class EtcdDisk:
                 self.fence.disown(note[0], owner)
 
     def save(self, report: Report, data: Path | None = None) -> None:
-        """Durably notes the generation, the members, whether this one votes, a restore's `without`, and the cluster."""
+        """Durably notes the generation, the members, whether this one votes, whether it has yet to start, and the cluster."""
         (data := data or self.data).mkdir(mode=0o700, parents=True, exist_ok=True)
-        write_durably(data / NOTE, json.dumps([*report[:3], report.without, self._cluster_id]))
+        write_durably(data / NOTE, json.dumps([*report[:3], report.is_unstarted or None, self._cluster_id]))
 
     def cluster_version(self) -> Version | None:
         """The version that all members had reached, by this database. Its freed pages may name earlier ones."""

@@ -12,12 +12,10 @@ from urllib.request import HTTPSHandler, ProxyHandler, build_opener
 from kestrel.cluster import web
 from kestrel.cluster.config import Config
 from kestrel.cluster.errors import ConfigError, Rejected
-from kestrel.cluster.etcd import write_offs
 from kestrel.cluster.etcd.client import Etcd, Modified, Put
-from kestrel.cluster.etcd.cold_start import VOTERS
+from kestrel.cluster.etcd.cold_start import VOTERS, may_be_members
 from kestrel.cluster.etcd.connection import connect, connect_to
 from kestrel.cluster.etcd.disk import ask_hosts
-from kestrel.cluster.etcd.fence import RESTORED
 from kestrel.cluster.etcd.version import Version
 from kestrel.cluster.processes import ProcessRegistry
 from kestrel.errors import InputError, UnavailableError
@@ -27,6 +25,8 @@ from kestrel.errors import InputError, UnavailableError
 DESIRED_MEMBERS = "etcd/roster"  # The key keeps the name that existing catalogs have.
 #: For each host that has voted in this generation, an index that its log has reached. A disk that has less is an old one.
 REACHED = "etcd/reached/"
+#: How many control hosts the cluster had when a member first served. For a cluster of 0.5, that is after its upgrade.
+FOUNDED = "etcd/founded"
 #: Where a host supervisor serves `known_hosts`.
 KNOWN_HOSTS_PATH = "/known-hosts"
 _CATCH_UP_SECONDS = 120
@@ -113,14 +113,10 @@ def require_known(config: Config, new: Iterable[str]) -> None:
         )
 
 
-def hindrance_to_a_second_voter(config: Config, etcd: Etcd) -> str:
-    """Empty, unless a restored catalog has one voter and a control host is silent. `config` must have them all."""
-    voters = sum(not member.is_learner for member in members(config, etcd).values())
-    if voters >= write_offs.VOTERS_MIN or not etcd.list(RESTORED, fast=True):
-        return ""
-    hosts = [host.name for host in config.control_hosts]
-    needed = write_offs.needed_by_a_second_voter(hosts, ask_hosts(config))
-    return write_offs.remedy(needed) if needed else ""
+def added_hosts(config: Config, etcd: Etcd) -> list[str]:
+    """The control hosts that came after the founding. The second never counts, or one host could not grow to three."""
+    founded = etcd.get(FOUNDED)
+    return [host.name for host in config.control_hosts[max(2, founded.value) :]] if founded else []
 
 
 def replace(config: Config, old: str | None, new: str) -> None:
@@ -146,12 +142,17 @@ def replace(config: Config, old: str | None, new: str) -> None:
         raise InputError(
             f"etcd has only one member, and nodes need two: `kestrel etcd add {new}` first; nothing was changed"
         )
+    # One of only two voters leaves after its successor has come.
+    together = [*staying, new, *(voters if len(voters) < VOTERS else ())]
+    if not may_be_members(together, added := added_hosts(config, etcd)):
+        raise InputError(
+            f"only one of {', '.join(added)} can be a member, since a restore with an older {config.path.name} would "
+            "not know of them: give the new machine the name of one of the first hosts instead; nothing was changed"
+        )
     unwell = [host for host in staying if host not in voters or not has_leader(config, host)]
     if unwell := unwell + [new] * (not ask_hosts(config, [new])):
         raise UnavailableError(f"{' and '.join(unwell)} must be up and well first; nothing was changed")
     require_known(config, [new])
-    if hindrance := hindrance_to_a_second_voter(config, etcd):
-        raise UnavailableError(f"nothing was changed, since {hindrance}")
     write = Put(DESIRED_MEMBERS, desired.value | {"hosts": sorted([*staying, new]), "move": [old, new]})
     if not etcd.txn([Modified(DESIRED_MEMBERS, desired.modified)], [write]).succeeded:
         raise UnavailableError("somebody else has just changed etcd's members: see `kestrel status`")

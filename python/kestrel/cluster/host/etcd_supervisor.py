@@ -15,20 +15,20 @@ from collections.abc import Iterable
 from functools import partial
 
 from kestrel import _native
-from kestrel.cluster import membership, topology
+from kestrel.cluster import membership
 from kestrel.cluster.errors import ConfigError, Rejected
-from kestrel.cluster.etcd import Etcd, cold_start, diagnosis
+from kestrel.cluster.etcd import Absent, Etcd, Put, cold_start, diagnosis
 from kestrel.cluster.etcd.cold_start import Report
 from kestrel.cluster.etcd.connection import connect_to
 from kestrel.cluster.etcd.disk import EtcdDisk, ask_hosts
 from kestrel.cluster.etcd.log import member_id
 from kestrel.cluster.etcd.members import (
     DESIRED_MEMBERS,
+    FOUNDED,
     REACHED,
     EtcdMember,
     cluster_version,
     has_leader,
-    hindrance_to_a_second_voter,
     members,
     members_known_to,
 )
@@ -71,19 +71,13 @@ class EtcdSupervisor:
         ):  # Any other host stays up, for its nodes and for those who wait to hear it.
             server_flags(self._config)
         self._retired = RetiredHosts(self._config, self._me)
-        #: When each host was written off, until it answers again.
-        self._written_off: dict[str, float] = {}
         #: The newest restore on these disks that is known to be this cluster's. See `host.markers`.
         self._settled = self._disk.fence.seen()
-        #: The newest restore that this process saw before its catalog started.
-        self._witnessed = 0
         self._hosts = [host.name for host in self._config.control_hosts]
         self._other_hosts = [host for host in self._hosts if host != self._me]
         self._own = connect_to(self._config, [self._me], 0)
         self._others = connect_to(self._config, self._other_hosts or [self._me], 0, self._disk.fence)
         self._catalog = connect_to(self._config, self._hosts, 1, self._disk.fence)
-        #: What the disk held when this host came up, and so what may have been replaced while it was off.
-        self._generation_at_start = self._report().generation
         #: The index of the log that the member was last seen to have applied. 0 until it has served, or is vouched for.
         self._reached = 0
         self._has_served, self._failures, self._retry_at = False, 0, 0.0
@@ -118,11 +112,10 @@ class EtcdSupervisor:
             waiting=self._waiting,
             failure=self._failure,
             lacks_room=diagnosis.lacks_room(self._disk),
-            written_off=sorted(self._written_off),
             retired=self._retired.read(),
             hosts=self._hosts,
         )
-        return json.dumps(cold_start.as_reported(report, self._generation_at_start)).ljust(len(body))
+        return json.dumps(report).ljust(len(body))
 
     def take_word(self, body: bytes) -> str:
         """A disk that is vouched for counts as one that has been watched: for as long as its log does not shrink."""
@@ -131,12 +124,6 @@ class EtcdSupervisor:
         if self._me in word.hosts and not self._has_served:
             log.warning("an operator has vouched for this member's disk")
             self._reached = self._report(exact=True).position[1]
-        return ""
-
-    def take_write_off(self, body: bytes) -> str:
-        """Holds an operator's word that no catalog runs on the hosts which `body` lists."""
-        log.warning("an operator has written off %s", ", ".join(hosts := json.loads(body)))
-        self._written_off.update(dict.fromkeys(hosts, time.monotonic()))
         return ""
 
     def note_retired(self) -> None:
@@ -150,10 +137,7 @@ class EtcdSupervisor:
         self._watches_waited = self._watches_waited + 1 if self._waiting else 0
         if self._watches_waited % 30 == 4:  # Once it is more than an election, and then each minute.
             log.warning("etcd has no quorum: %s", self._waiting)
-        asked_at, reports = time.monotonic(), self._ask_hosts()
-        for host in reports:  # An answer may have come before the word, while a silent host was waited for.
-            if self._written_off.get(host, asked_at) < asked_at:
-                del self._written_off[host]
+        reports = self._ask_hosts()
         own, latest = self._compare(reports)
         if self._disk.incoming.exists() or cold_start.is_superseded(own, latest):
             self._registry.kill("etcd")
@@ -186,7 +170,7 @@ class EtcdSupervisor:
         if self._disk.incoming.exists():
             self._failures = self._crashes = self._reached = 0
             self._disk.take_incoming()
-        if (own := self._report()).without is not None:
+        if (own := self._report()).is_unstarted:
             self._disk.fence.advance(own.generation)
         if time.monotonic() < self._retry_at:
             return
@@ -215,27 +199,24 @@ class EtcdSupervisor:
         with contextlib.suppress(OSError):  # A failing disk must not keep a superseded member running.
             self._disk.fence.advance(max((report.seen for report in reports.values()), default=0))
         own = self._report()
-        unstarted = [report.generation for report in reports.values() if report.without is not None]
-        self._witnessed = max([self._witnessed, *unstarted])
         return own, cold_start.latest_generation(reports | {self._me: own})
 
     def _start_without_quorum(self, reports: dict[str, Report]) -> None:
         allowed, reason = cold_start.starters(reports, self._hosts)
         if self._me in allowed:
-            if (own := self._report()).without is not None:
-                self._disk.save(own._replace(without=None))
+            if (own := self._report()).is_unstarted:
+                self._disk.save(own._replace(is_unstarted=False))
                 self._reached = 1  # It is current, and stays trusted if etcd should fail at first.
             return self._start("resume", {})
         # With two voters every write needed both, so the one disk that is left has them all. The other host
         # takes its old place with an empty log, elects that one, and is filled from it.
-        last = cold_start.voters(reports)
-        if len(reports) == len(self._hosts) and len(last) == 1 and reports[last[0]].is_running:
-            known = members_known_to(self._registry, last[0])
+        if last := cold_start.last_voter(reports, self._hosts):
+            known = members_known_to(self._registry, last)
             pair = {host for host, member in known.items() if not member.is_learner}
             # Until it steps down, a leader remembers how much the lost disk held, and would not send that again.
-            if pair - {*last} == {self._me} and not has_leader(self._config, last[0]):
-                self._require_fit_to_join(last)
-                return self._start_empty("refill", reports[last[0]].generation, known)
+            if pair - {last} == {self._me} and not has_leader(self._config, last):
+                self._require_fit_to_join([last])
+                return self._start_empty("refill", reports[last].generation, known)
         self._waiting = reason
         self._stop.wait(0.2)
 
@@ -368,10 +349,6 @@ class EtcdSupervisor:
             noted = [h for h, r in self._ask_hosts(current).items() if self._me in r.members]
             if len(noted) < len(current):
                 return
-            if not self._witnessed == report.generation == self._settled:
-                self._waiting = hindrance_to_a_second_voter(topology.whole(self._config, etcd), etcd)
-            if self._waiting:
-                return
             etcd.call(etcd.client.promote, mine.id)  # etcd refuses until the learner has caught up.
         had_served = self._has_served
         if report.is_voter:
@@ -379,9 +356,8 @@ class EtcdSupervisor:
         hosts = sorted({*current, *desired["hosts"]})
         if (hosts, True) != (report.members, report.is_voter):
             self._disk.save(Report(report.generation, hosts, is_voter=True))
-        if (
-            self._has_served and not had_served
-        ):  # Sooner than `watch` would, since `restore.gate` waits for it.
+        if self._has_served and not had_served:
+            etcd.txn([Absent(FOUNDED)], [Put(FOUNDED, len(self._hosts))], idempotent=True)
             etcd.put(REACHED + self._me, self._reached)
         if hosts == desired["hosts"] == sorted(host for host, each in current.items() if not each.is_learner):
             self._members_due = time.monotonic() + _MEMBERS_SECONDS

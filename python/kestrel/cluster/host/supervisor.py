@@ -20,7 +20,7 @@ import time
 from kestrel.cluster import web
 from kestrel.cluster.config import Config, Host
 from kestrel.cluster.errors import ConfigError
-from kestrel.cluster.etcd import connect, corruption, gateway, vouching, write_offs
+from kestrel.cluster.etcd import connect, corruption, gateway, vouching
 from kestrel.cluster.etcd import disk as etcd_disk
 from kestrel.cluster.etcd import members as etcd_members
 from kestrel.cluster.etcd.compaction import Compactor
@@ -152,7 +152,6 @@ class HostSupervisor:
             if member:
                 routes[etcd_disk.PATH] = member.answer
                 routes[vouching.PATH] = member.take_word
-                routes[write_offs.PATH] = member.take_write_off
                 routes[gateway.MEMBER_PATH] = lambda body: gateway.answer_from_member(
                     self._config, lambda host: connect_to(self._config, [host], 0), body
                 )
@@ -162,7 +161,7 @@ class HostSupervisor:
                     enrolment.remembered(self._config, registry.host.name).encode()
                 )
             address = registry.host.ip, registry.host.port
-            web.serve(registry, "supervisor", address, routes, privileged=[vouching.PATH, write_offs.PATH])
+            web.serve(registry, "supervisor", address, routes, privileged=[vouching.PATH])
             if member:
                 keep_running("etcd", member.step, stop)
                 keep_running("etcd watch", member.watch, stop, pause=2 * scale)

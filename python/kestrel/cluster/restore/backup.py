@@ -29,14 +29,14 @@ from kestrel.cluster.etcd import (
     connect,
     connect_to,
     corruption,
-    write_offs,
 )
 from kestrel.cluster.etcd import members as etcd_members
 from kestrel.cluster.etcd.cold_start import (
+    START_EVERY_SEAT,
     Report,
-    founders,
     is_superseded,
     latest_generation,
+    seats,
     successors,
 )
 from kestrel.cluster.etcd.ctl import etcdctl
@@ -45,7 +45,6 @@ from kestrel.cluster.etcd.majority import Ballot
 from kestrel.cluster.etcd.members import DESIRED_MEMBERS
 from kestrel.cluster.membership import every_node
 from kestrel.cluster.processes import ProcessRegistry
-from kestrel.cluster.restore import gate
 from kestrel.cluster.restore import generation as etcd_generation
 from kestrel.cluster.restore.enrolment import mark_unheard, remind
 from kestrel.cluster.restore.witness import Witness
@@ -59,7 +58,6 @@ log = logging.getLogger(__name__)
 _READS_AT_ONCE = 100
 #: How long each try at a snapshot may take. etcdctl itself would wait for a dead member for ever.
 _SNAPSHOT_SECONDS = (15, 60, 900)
-_NO_FOUNDER = "start two control hosts that are not drained, with empty disks if need be, and restore on one"
 _INTERRUPTED = (
     "the catalog was restored from a backup made while it ran; see `kestrel orphans`, or run it again"
 )
@@ -74,7 +72,7 @@ def backup(config: Config, file: Path) -> None:
         raise InputError(f"{file} is a folder; name the backup's file, such as {file / 'catalog.etcd'}")
     if not file.parent.is_dir():
         raise NotFoundError(f"there is no folder {file.parent}")
-    etcd = gate.passed(config, connect(config))
+    etcd = connect(config)
     config, problem = topology.whole(config, etcd), "no member of etcd answers"
     voters = [host for host, each in etcd_members.members(config, etcd).items() if not each.is_learner]
     try:
@@ -133,36 +131,23 @@ def _read_every_record(member: Etcd) -> None:
         member.txn(then=[Get(entry.key) for entry in everything[start : start + _READS_AT_ONCE]], fast=True)
 
 
-def restore(config: Config, host: str, source: Path, without: Sequence[str], overwrite: bool) -> bool:
+def restore(config: Config, host: str, source: Path, overwrite: bool) -> bool:
     """Begins a new catalog on `host`, which is this machine, from a backup or from a member's data folder.
 
-    `without` are control hosts that are switched off. Returns True once the new members vote, or False at
-    once if they are not running.
+    Every seat must answer. Returns True once the new members vote, or False at once if some are not running.
     """
     is_disk = source.is_dir()
     snapshot = source / "member" / "snap" / "db" if is_disk else source
     if not snapshot.is_file():
         raise NotFoundError(f"{source} is neither a backup nor the data folder of a member of etcd")
-    if config.host(host) not in config.control_hosts or host in without:
+    if config.host(host) not in config.control_hosts:
         raise InputError(f"{host} cannot be a member of etcd: run this on one of the first five hosts")
-    try:
-        reports = etcd_generation.ask_all(config, [config.host(name).name for name in without])
-    except UnavailableError as error:
-        raise UnavailableError(f"{error}, or see that it is switched off and pass --without") from None
+    reports = etcd_generation.ask_all(config)
     with contextlib.suppress(UnavailableError):
         roster = Get(DESIRED_MEMBERS, keys_only=True)  # A garbled value would pass for no answer.
         if not overwrite and connect(config, patience=2).txn(then=[roster]).reads[0]:
             raise ConflictError("etcd is working, and may be newer: pass --overwrite to go back all the same")
-    off = [name for name in without if name not in reports]
-    retired = {name for report in reports.values() for name in report.retired}
-    fit = founders({name: report for name, report in reports.items() if name not in without}, retired)
-    if len(off) >= write_offs.VOTERS_MIN and host not in fit:
-        remedy = f"restore on {fit[0]}" if fit else _NO_FOUNDER
-        raise InputError(f"the hosts that are off would wait for no drained host if they came back: {remedy}")
     latest = latest_generation(reports)
-    racks = {each.name: each.rack for each in config.control_hosts if each.name not in retired - {host}}
-    hosts = successors(reports, host, [each.name for each in config.control_hosts], without, racks, retired)
-    etcd_members.require_known(config, hosts)
 
     registry, arguments = (
         ProcessRegistry(config, host),
@@ -171,17 +156,19 @@ def restore(config: Config, host: str, source: Path, without: Sequence[str], ove
     with contextlib.ExitStack() as stack:
         if is_disk and (member := registry.find("etcd")):  # Its database must not change while it is read.
             stack.enter_context(pausing([member]))
-        catalog = stack.enter_context(
-            etcd_generation.new_generation(registry, hosts, latest, *arguments, without=off)
-        )
+        catalog = stack.enter_context(etcd_generation.new_generation(registry, latest, *arguments))
         if not catalog.get("identity"):
             raise InputError(f"{source} is not a backup of this cluster; nothing was changed")
         remind(config, catalog, reports)
-        _require_write_offs(config, catalog, host, reports)
+        _require_every_seat(config, catalog, host, reports)
+        racks = {each.name: each.rack for each in config.control_hosts}
+        hosts = successors(reports, host, racks, etcd_members.added_hosts(config, catalog))
+        etcd_members.require_known(config, hosts)
         catalog.txn(then=_ending(generations.history(catalog)[-1], latest), idempotent=True)
         _end_what_was_running(catalog)
         mark_unheard(catalog, every_node(config, catalog))
-    if not {*reports} - {*without} <= {*ask_hosts(config)}:
+        etcd_generation.want_members(catalog, hosts)
+    if not {*reports} <= {*ask_hosts(config)}:
         return False
     deadline = time.monotonic() + 60
     while any(is_superseded(r, latest + 1) for r in ask_hosts(config).values()):
@@ -193,8 +180,8 @@ def restore(config: Config, host: str, source: Path, without: Sequence[str], ove
     return True
 
 
-def _require_write_offs(config: Config, draft: Etcd, founder: str, reports: dict[str, Report]) -> None:
-    """Refuses a restore beside which another catalog could run. Any one file, disk or backup may know too few hosts."""
+def _require_every_seat(config: Config, draft: Etcd, founder: str, reports: dict[str, Report]) -> None:
+    """Refuses a restore that would not wait for some seat. Any one file, disk or backup may know too few hosts."""
     recorded, saved = topology.read(draft), draft.get(DESIRED_MEMBERS)
     whole = recorded.complete(config)
     rosters = [*(report.members for report in reports.values()), *([saved.value["hosts"]] if saved else [])]
@@ -202,14 +189,19 @@ def _require_write_offs(config: Config, draft: Etcd, founder: str, reports: dict
     known = {*list(recorded.hosts)[:CONTROL_HOSTS]}.union(*rosters, *files)
     if unasked := [name for name in known if name in whole.hosts and name not in config.hosts]:
         reports = ask_hosts(whole, unasked) | reports
-    left_out = write_offs.left_out(known, reports, reports[founder].hosts or files[0])
-    if needed := write_offs.still_needed(left_out, reports, [known, *rosters]):
+    # The restored catalog waits only for the hosts of its own host's file. Any other must have no data.
+    awaited = reports[founder].hosts or files[0]
+    if needed := [
+        name
+        for name in seats(sorted(known), reports)
+        if name not in reports or (name not in awaited and reports[name].generation)
+    ]:
         if strangers := [name for name in needed if name not in config.hosts]:
             remedy = f"{config.path} lacks {', '.join(strangers)}: use the cluster's newest file"
         elif running := [name for name in needed if name in reports and reports[name].hosts]:
             remedy = f"{founder} has not read of {', '.join(running)}: restart it with {config.path.name}"
         else:
-            remedy = write_offs.remedy(needed)
+            remedy = f"{', '.join(needed)} may hold a catalog: {START_EVERY_SEAT}"
         raise UnavailableError(f"nothing was restored, since {remedy}")
 
 

@@ -14,18 +14,19 @@ import socket
 import subprocess
 import tempfile
 import time
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterator
 from pathlib import Path
 
 from kestrel import _native
 from kestrel.cluster.config import CONTROL_HOSTS, Config
 from kestrel.cluster.etcd.client import Delete, Etcd, Put
-from kestrel.cluster.etcd.cold_start import VOTERS, Report
+from kestrel.cluster.etcd.cold_start import START_EVERY_SEAT, VOTERS, Report, seats
 from kestrel.cluster.etcd.connection import connect_urls
 from kestrel.cluster.etcd.ctl import etcdctl_at
 from kestrel.cluster.etcd.disk import EtcdDisk, ask_hosts
 from kestrel.cluster.etcd.fence import RESTORED
 from kestrel.cluster.etcd.members import DESIRED_MEMBERS, REACHED
+from kestrel.cluster.etcd.retirement import RetiredHosts
 from kestrel.cluster.etcd.server import ALONE, SERVER_ENV, find_binary, server_command
 from kestrel.cluster.processes import ProcessRegistry, as_flags, environment
 from kestrel.core.files import sync
@@ -35,13 +36,17 @@ from kestrel.errors import ConflictError, InputError, UnavailableError
 _WHILE_INPUT_LASTS = ("/bin/sh", "-c", 'trap : HUP INT TERM; "$@" & read -r line; kill $!; wait', "sh")
 
 
-def ask_all(config: Config, without: Sequence[str] = ()) -> dict[str, Report]:
-    """The report of every control host. A stopped host of a cluster on this machine is read from its disk."""
+def ask_all(config: Config) -> dict[str, Report]:
+    """The report of every seat. A stopped host of a cluster on this machine is read from its disk."""
     reports = ask_hosts(config)
-    silent = [host for host in config.control_hosts if host.name not in (*reports, *without)]
-    if remote := [host.name for host in silent if not host.is_on_loopback]:
-        raise UnavailableError(f"{', '.join(remote)} may hold a catalog: start `kestrel host` there first")
-    return reports | {host.name: EtcdDisk(config, host.name).report() for host in silent}
+    silent = [
+        name for name in seats((host.name for host in config.control_hosts), reports) if name not in reports
+    ]
+    if remote := [name for name in silent if not config.hosts[name].is_on_loopback]:
+        raise UnavailableError(f"{', '.join(remote)} may hold a catalog: {START_EVERY_SEAT}")
+    for name in silent:
+        reports[name] = EtcdDisk(config, name).report()._replace(retired=RetiredHosts(config, name).read())
+    return reports
 
 
 def found(config: Config, host: str) -> list[str]:
@@ -56,18 +61,25 @@ def found(config: Config, host: str) -> list[str]:
     # On one host only, so that two operators cannot each found an etcd at the same moment.
     if host != hosts[0]:
         raise InputError(f"this is {host}: run the command on the first host, {hosts[0]}")
-    with new_generation(registry, hosts):
-        return hosts
+    with new_generation(registry) as catalog:
+        want_members(catalog, hosts)
+    return hosts
+
+
+def want_members(draft: Etcd, hosts: list[str]) -> None:
+    """Names the members of a catalog that `new_generation` has yielded."""
+    saved = draft.get(DESIRED_MEMBERS)
+    draft.put(
+        DESIRED_MEMBERS, {"generation": saved.value["generation"] if saved else 0, "hosts": sorted(hosts)}
+    )
 
 
 @contextlib.contextmanager
-def new_generation(
-    registry: ProcessRegistry, hosts: list[str], after: int = 0, *restore: str, without: Sequence[str] = ()
-) -> Iterator[Etcd]:
+def new_generation(registry: ProcessRegistry, after: int = 0, *restore: str) -> Iterator[Etcd]:
     """Yields the new catalog to be edited, and hands it to the host's supervisor unless that raises.
 
-    `hosts` are to be its members. `after` is the latest generation known. `restore` are the arguments of
-    etcd's `snapshot restore`, for a catalog that does not begin empty, and `without` the hosts that are off.
+    The caller must `want_members`. `after` is the latest generation known. `restore` are the arguments of
+    etcd's `snapshot restore`, for a catalog that does not begin empty.
     """
     config, host, disk = registry.config, registry.host, EtcdDisk(registry.config, registry.host.name)
     disk.folder.mkdir(parents=True, exist_ok=True)
@@ -94,16 +106,16 @@ def new_generation(
             yield etcd
             _native.failpoint("restore.drafted")
             # The clock only tells apart two generations that began in ignorance of each other.
-            saved = etcd.get(DESIRED_MEMBERS)
-            generation = max(after + 1, saved.value["generation"] + 1 if saved else 0, int(time.time()))
+            saved = etcd.get(DESIRED_MEMBERS).value
+            generation = max(after + 1, saved["generation"] + 1, int(time.time()))
             if restore:
                 # Each host has numbers of its own, so that one of several restores in the same second wins.
                 generation += (config.control_hosts.index(host) - generation) % CONTROL_HOSTS
-            desired = Put(DESIRED_MEMBERS, {"generation": generation, "hosts": sorted(hosts)})
+            desired = Put(DESIRED_MEMBERS, saved | {"generation": generation})
             etcd.txn(then=[desired, Delete(REACHED, True), Delete(RESTORED, True)], idempotent=True)
             if restore:
                 etcd.put(f"{RESTORED}{generation}", generation)
-        note = Report(generation, sorted(hosts), is_voter=True, without=list(without) if restore else None)
+        note = Report(generation, saved["hosts"], is_voter=True, is_unstarted=bool(restore))
         disk.save(note, options["data-dir"])
         for folder, _, _ in os.walk(draft):
             sync(folder)
