@@ -406,6 +406,7 @@ The entries go by component. Within each, those that lost data, gave a wrong ans
 
 ## Stores, repair, notice and `drain`
 
+- **Lost data:** [Without etcd, a host that came back with an empty disk counted as a holder](empty-replacement-counted-as-a-holder.md)
 - [`drain` waited for jobs that had nothing to do with the node](drain-waited-for-jobs-in-vain.md)
 - **Lost data:** [Repair slept for minutes after a broken link](repair-slept-after-a-broken-link.md)
 - **Lost data:** [Without etcd, repair copied a file and not its label](repair-without-etcd-lost-the-label.md)

@@ -19,3 +19,9 @@ Only that was built. The others lost on argument.
 
 **What it costs.** A host's file may say less than what counts, and its nodes log that. To have the file count as it stands, delete `secrets/issue.json`.
 A file that is copied over a host's by hand, with the same hosts and without its folder, is an edit.
+
+## What a second reader found
+
+Racks were removed in every file, later put back in every file, and issued again. That issue equalled the last one, so it was no change, and the cluster went on without racks: 2 of 20 acknowledged batches lay in one rack.
+A host cannot tell that from an old file that is issued over its own edit. So the stricter reading wins: it never has fewer copies than its file, nor no racks where its file names some.
+To lower the rule for good, the administrator's file must be edited too.

@@ -39,6 +39,12 @@ class Proposal(NamedTuple):
             return ""
         return hashlib.sha256(json.dumps(sorted(self.racks.items())).encode()).hexdigest()[:12]
 
+    def at_least(self, file: Proposal) -> Proposal:
+        """With no fewer copies than the file has, and with its racks if this names none."""
+        return Proposal(
+            max(self.copies, file.copies), file.racks if file.digest and not self.digest else self.racks
+        )
+
     def with_change(self, old: Proposal | None, new: Proposal) -> Proposal:
         """With what has changed in a file from `old` to `new`. If `old` is unknown, it only adds what this lacks."""
         if old is None:
@@ -89,7 +95,8 @@ class Stance(NamedTuple):
             proposal, unedited = proposal.with_change(earlier.issued, self.issued), self.issued
         elif self.file.racks.keys() - unedited.racks.keys():
             unedited = self.issued  # After `add-host`, the administrator's file may come without its folder.
-        return self._replace(proposal=proposal.with_change(unedited, self.file))
+        # An issue may equal the last one and still be meant to take an edit back. The stricter reading is the safe one.
+        return self._replace(proposal=proposal.with_change(unedited, self.file).at_least(self.file))
 
 
 def overruled(old: Mapping[str, str], new: Mapping[str, str]) -> dict[str, str]:

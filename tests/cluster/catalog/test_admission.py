@@ -47,8 +47,8 @@ def test_of_two_slices_whose_types_no_one_type_holds_the_later_is_refused(rig, t
         return "types", written(rows, tmp_path / f"{first_id}.parquet"), "--keep=amount"
 
     rig.kestrel("ingest", *arguments(0, "1.25"))
-    finish = held_ingest(rig, "ingest.before_record", *arguments(10, "1.125"))
-    rig.kestrel("ingest", *arguments(20, "1000.25"))
+    finish = held_ingest(rig, "ingest.before_record", *arguments(10, "1." + "5" * 30))
+    rig.kestrel("ingest", *arguments(20, "1" * 20 + ".25"))
     assert finish() == InputError.exit_code
 
 

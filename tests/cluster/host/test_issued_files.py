@@ -44,7 +44,9 @@ def test_an_edit_of_the_administrators_file_counts_and_so_does_one_that_is_taken
     host = Host("abc", 3)
     assert host.issue("abb") == ("abb", 2) and host.issue("abc") == ("abc", 2)
     assert host.edit("xyz", 3) == ("xyz", 3) and host.edit("abc") == ("abc", 2)
-    assert host.edit("---") == host.issue("abc") == ("---", 2)
+    assert host.edit("---") == ("---", 2) and host.issue("abc") == ("abc", 2)
+    assert host.issue("abc", 3) == ("abc", 3) and host.edit("abc") == ("abc", 2)
+    assert host.issue("abc", 3) == ("abc", 3) and host.issue("abc") == ("abc", 2)
     host.issue("abc", starts=False)
     assert host.edit("aab", 3) == host.issue("abc") == ("aab", 3)
 

@@ -11,10 +11,12 @@ from kestrel.cluster.repair.holdings import Holding, Holdings
 from kestrel.cluster.repair.repair import Repair
 from kestrel.cluster.repair.scrub import Scrubber
 from kestrel.cluster.repair.sender import Sender
+from kestrel.cluster.repair.watch import Watch
 from kestrel.cluster.restore.labels import Labels
 
 from tests.cluster.repair.test_maintenance import copy_list
 from tests.cluster.repair.test_partners import LEASE_SECONDS, stopped
+from tests.cluster.storage.test_holders import more_stores
 
 
 def labels_of(rig, name: str) -> Labels:
@@ -130,6 +132,22 @@ def test_a_batch_is_not_vouched_for_by_a_holder_that_is_leaving(start_rig):
     rig.etcd.delete(keys.draining(first))
     rig.etcd.put(record.key, record.value | {"notice_seconds": 25}, record.lease)
     assert not is_safe() and is_safe(ONE_COPY)
+
+
+def test_a_lost_node_that_answers_but_does_not_serve_stays_lost(start_rig):
+    """So answers one that is back with an empty disk, until etcd lets it strike its copies."""
+    rig = start_rig(2, lease_seconds=LEASE_SECONDS)
+    watch = Watch("node0", rig.config.store_client(), 0, LEASE_SECONDS)
+    with more_stores(rig, 1) as (servers, _):
+        members = membership.members(rig.etcd)
+        for _ in range(3):
+            watch.ping({name: members[name] for name in rig.config.nodes}, members)
+        assert "store0" in watch.silence.lost
+        servers["store0"].set_serving(False)
+        watch.ping(members, members)
+        assert "store0" in watch.silence.lost
+        servers["store0"].set_serving(True)
+        rig.until(lambda: watch.ping(members, members) or not watch.silence.lost)
 
 
 def test_what_the_scrub_has_found_outlasts_a_pass_that_ended_early(tmp_path):

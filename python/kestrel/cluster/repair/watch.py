@@ -77,6 +77,10 @@ class Watch:
         }
         hosts = {member.host for member in asked if member.name not in heard}
         silent = {member.name for member in remote if member.host in hosts} - heard
+        # But one that was lost may be back with an empty disk, which it owns up to only as it joins.
+        silent |= self.silence.lost & {
+            member.name for member, serves in zip(asked, answers, strict=True) if not serves
+        }
         # If nobody answers, the fault is likely to be here. The count then waits for the network to return.
         before = {name: misses for name, misses in self._misses.items() if heard or name not in members}
         self._misses = {}
