@@ -31,7 +31,10 @@ The seats change in two ways:
 A dead host now retires by `drain` alone, since it can run no catalog that the seats have not yielded to.
 
 **Checked.** `test_restore_model.py` tries every order of events. On four hosts it now allows three forgetful disks, where it allowed one. `test_seats_model.py` draws stories in which every stopped or replaced host returns with any file, and hosts are
-drained and taken back. No older catalog acknowledges after a newer while one founding host that was never drained keeps its disk. It catches each of three weakened rules within 120 seeds.
+drained and taken back. No older catalog acknowledges after a newer while one founding host that was never retired keeps its disk. It catches each of four weakened rules within 120 seeds.
+
+**A wrong guess.** We first noted every drained host as retired, and counted on the members' own lists to keep their seats. But a spare has no such list. A tester drained the three members, cut them off, and restored on a spare.
+The model had missed it, since it counted no drained host as a seat that remembers. Now no present or wanted member is noted (`cold_start.retired`), so the seats of any note meet every list of three members.
 
 **Costs.** A stand-in for each dead seat before a restore. A cluster that has grown can move one member to its new hosts, and not two. One fault, a lost rack and a power cut need no operator, as before.
 

@@ -246,7 +246,7 @@ def test_a_host_stays_retired_through_a_restore(start_cluster, tmp_path, backup,
     cluster.kestrel("restore", tmp_path / backup, "--overwrite")
     marks = {"node3"} if backup == "backup" else set()
     for host in staying:  # As each supervisor does within a second.
-        RetiredHosts(cluster.config, host).update(marks)
+        RetiredHosts(cluster.config, host).update(marks, lambda: staying)
     if loses_a_note:
         crash(cluster, "host2")
         (note := RetiredHosts(cluster.config, "host2")).path.unlink()

@@ -106,6 +106,15 @@ def test_retired_hosts_cannot_restore_by_themselves_and_are_not_needed(start_clu
         assert "is restored." in cluster.kestrel("restore", tmp_path / "backup", "--overwrite").stdout
 
 
+def test_drained_members_keep_their_seats(start_cluster, tmp_path):
+    cluster = start_and_back_up(start_cluster, 5, tmp_path)
+    for node in ("node0", "node1", "node3"):
+        cluster.kestrel("drain", node)
+    until(lambda: all("host3" in (RetiredHosts(cluster.config, host).read() or ()) for host in NEW))
+    with paused(cluster, OLD):
+        assert_that_a_restore_is_refused(cluster, tmp_path / "backup", NEW[1], OLD)
+
+
 @known_but_not_run("any node that joins clears the mark of its name")
 def test_a_node_with_an_empty_disk_leaves_its_old_disk_awaited(start_cluster, tmp_path):
     cluster = start_cluster(2, lease_seconds=4)

@@ -49,6 +49,7 @@ OPENINGS = {
         "restart e",
         "restore d",
     ],
+    "drained members": ["drain a", "drain b", "drain c", "part d", "restore d"],
     "spares that are taken back": [
         *(
             "drain d",
@@ -94,7 +95,7 @@ class World:
     def __init__(self, seed: int, spoiled_disks: int, drains: bool = True):
         self.rng, self.spoils_left, self.drains = Random(seed), spoiled_disks, drains
         self.founded = size = self.rng.choice([2, 3, 3, 4, 4, 5, 5])
-        #: The founding hosts whose disks have forgotten nothing, and that were never drained.
+        #: The founding hosts whose disks have forgotten nothing, and that were never retired.
         self.faithful = {*NAMES[:size]}
         self.hosts = {name: Host(size, is_on=name in NAMES[:size]) for name in NAMES}
         first = NAMES[: min(size, cold_start.VOTERS)]
@@ -149,7 +150,9 @@ class World:
             )
         elif self.quorum(me)[0] == latest > 0:
             silent = {*(host.disk.retired or ())} - reports.keys()
-            host.disk = host.disk._replace(retired=sorted(self.catalogs[latest].drained | silent))
+            catalog = self.catalogs[latest]
+            retired = cold_start.retired(catalog.drained | silent, catalog.voters | catalog.wanted)
+            host.disk, self.faithful = host.disk._replace(retired=retired), self.faithful - {*retired}
             self.join(me, latest)
         elif me in cold_start.starters(reports, NAMES[: host.file])[0]:
             host.is_trusted |= host.disk.is_unstarted
@@ -191,7 +194,6 @@ class World:
         """From any side that has a catalog, whether or not the host is on."""
         if self.drains and (generation := max(self.acknowledging(), default=0)):
             self.catalogs[generation].drained.add(me)
-            self.faithful.discard(me)
 
     def undrain(self, me: str) -> None:
         for generation in self.acknowledging():
@@ -324,6 +326,10 @@ def test_two_catalogs_never_acknowledge_at_once_whatever_the_disks_forget():
     assert first_story(has_two_at_once, spoiled_disks=99, drains=False) is None
 
 
+def test_nor_whichever_hosts_are_drained_although_two_disks_forget():
+    assert first_story(has_two_at_once, spoiled_disks=2) is None
+
+
 def test_no_catalog_acknowledges_after_a_newer_one_although_a_disk_forgets():
     assert first_story(has_an_older_after_a_newer, spoiled_disks=1) is None
 
@@ -360,6 +366,11 @@ def test_the_model_finds_a_retirement_that_one_note_decides(monkeypatch):
 
     monkeypatch.setattr(cold_start, "seats", weakened)
     assert first_story(has_one_although_a_seat_remembers, 99, ["spares that are taken back"])
+
+
+def test_the_model_finds_members_that_are_noted_as_retired(monkeypatch):
+    monkeypatch.setattr(cold_start, "retired", lambda drained, _: sorted(drained))
+    assert first_story(has_two_at_once, 0, ["drained members"])
 
 
 def test_the_model_finds_a_majority_on_added_hosts(monkeypatch):

@@ -65,6 +65,11 @@ def is_superseded(report: Report, latest: int) -> bool:
     return 0 < report.generation < latest
 
 
+def retired(drained: Iterable[str], members: Collection[str]) -> list[str]:
+    """What a host notes. A present or wanted member keeps its seat, since a spare knows of no list of members."""
+    return sorted(host for host in drained if host not in members)
+
+
 def seats(hosts: Iterable[str], reports: Mapping[str, Report]) -> list[str]:
     """Those of the control `hosts` that may hold the catalog: all, but for silent ones that every note has as retired.
 
@@ -89,9 +94,9 @@ def successors(
     A host that lacks room, or is retired, is taken only if there is no other.
     """
     former = newest(reports).members
-    retired = {name for report in reports.values() for name in report.retired or ()}
+    unwanted = {name for report in reports.values() for name in report.retired or ()}
     able = [name for name in dict.fromkeys([host, *former, *racks]) if name in reports]
-    fit = [name for name in able if name == host or not (reports[name].lacks_room or name in retired)]
+    fit = [name for name in able if name == host or not (reports[name].lacks_room or name in unwanted)]
     if {*fit[:VOTERS]} != {*former}:
         places = [racks[name] for name in fit]
         earlier_in_rack = {name: places[:index].count(places[index]) for index, name in enumerate(fit)}

@@ -1,4 +1,4 @@
-"""Which control hosts are *retired*: drained, and meant to stay off. They give up their seats: see `cold_start.seats`.
+"""Which control hosts are *retired*: drained, and no members of etcd. They give up their seats: see `cold_start.seats`.
 
 Each control host notes them on its own disk, since there is no catalog to ask at a cold start.
 """
@@ -6,9 +6,10 @@ Each control host notes them on its own disk, since there is no catalog to ask a
 import contextlib
 import json
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Collection
 
 from kestrel.cluster.config import Config
+from kestrel.cluster.etcd.cold_start import retired
 from kestrel.cluster.etcd.connection import lease_for_size
 from kestrel.cluster.etcd.disk import ask_hosts
 from kestrel.core.files import sync, write_durably
@@ -34,8 +35,8 @@ class RetiredHosts:
                 return sorted(json.loads(first)[1])
         return []
 
-    def update(self, marks: set[str]) -> None:
-        """Follows the catalog, in which the nodes of `marks` are drained.
+    def update(self, marks: set[str], members: Callable[[], Collection[str]]) -> None:
+        """Follows the catalog, in which the nodes of `marks` are drained, and `members` are or are to be members.
 
         A host stays retired for as long as it is silent, even if a restore has undone its drain.
         """
@@ -46,9 +47,9 @@ class RetiredHosts:
         new = {host for host, names in nodes.items() if names and names <= marks}
         if undrained := {*(old or ())} - new:
             new |= undrained - ask_hosts(config).keys()
-        if sorted(new) != old:
+        if (noted := retired(new, members()) if new else []) != old:
             self.path.parent.mkdir(exist_ok=True)
-            write_durably(self.path, config.settings.id + f"\n{json.dumps([[self._me], sorted(new)])}" * 2)
+            write_durably(self.path, config.settings.id + f"\n{json.dumps([[self._me], noted])}" * 2)
             sync(self.path.parent.parent)
 
 
@@ -59,7 +60,8 @@ def wait_until_noted(config: Config, host: str, is_drained: Callable[[], bool]) 
     """
     deadline = time.monotonic() + max(config.settings.lease_seconds, lease_for_size(config)) + _NOTING_SECONDS
     while not config.settings.etcd_endpoints and time.monotonic() < deadline:
-        reports, is_retired = ask_hosts(config), is_drained()
+        reports = ask_hosts(config)
+        is_retired = is_drained() and not any(host in each.members for each in reports.values())
         is_noted = all((host in (each.retired or ())) == is_retired for each in reports.values())
         if is_noted or not (is_retired or host in reports):
             return

@@ -130,7 +130,13 @@ class EtcdSupervisor:
         """Does nothing while there is no catalog, or the disk fails. Others say so in the log."""
         with contextlib.suppress(UnavailableError, Rejected, OSError):
             marks = self._catalog.list(membership.DRAINING, fast=True)
-            self._retired.update({mark.key.removeprefix(membership.DRAINING) for mark in marks})
+            self._retired.update(
+                {mark.key.removeprefix(membership.DRAINING) for mark in marks}, self._members
+            )
+
+    def _members(self) -> set[str]:
+        wanted = self._catalog.get(DESIRED_MEMBERS, fast=True).value["hosts"]
+        return {*wanted, *members(self._config, self._catalog)}
 
     def watch(self) -> None:
         """Stops a member that a restore has superseded or that leads in vain, and records how far a current one has come."""
