@@ -8,6 +8,8 @@
 
 **Fix.** If all other ids are integers, such a word is a null, which is refused or set aside as an empty cell is. Among words, `NA` is still a key: it is Namibia.
 
-**Test.** `test_a_missing_id_among_integers_is_no_key` in `tests/local/test_saved_files.py`.
+**Test.** `test_a_missing_id_among_numbered_ones_is_no_key` in `tests/local/test_saved_files.py`.
 
 **Cost.** One more pass over the column of ids.
+
+**Later.** The first fix held only among plain integers. A second reader lost 2 of 150 rows among ids such as `txn-12` and `000123`. The rule now holds wherever all other ids have a digit.

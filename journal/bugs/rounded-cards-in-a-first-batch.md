@@ -13,3 +13,5 @@
 **Test.** `test_rounded_cards_are_refused_though_nothing_says_that_they_are_cards`, and `test_other_large_numbers_are_kept` in `tests/local/test_saved_files.py`.
 
 **Cost.** A column that holds nothing but amounts from 1E+11 to 1E+19 in a spreadsheet's short form is refused too. They have lost digits as well.
+
+**Later.** A second reader got rounded cards through with one cell of text, and in the forms of R and pandas. Those are refused too. Long numbers that begin with 1 pass, since times in nanoseconds look so.

@@ -56,3 +56,8 @@ Replacing the repeat needs no new write, since adoption already replaces a spare
 Two senders who give one id to different rows. An orphan that returns after its host was written off, for the jobs that ran meanwhile. The place of an orphan of 0.3 or earlier, once its ingest has been repeated.
 
 **Test.** `tests/cluster/restore/test_random_deliveries.py` draws rows with hidden true identities, and sends them as ids, keys, matrices, ranges and old records, across two restores. A job must have each true row once, as first acknowledged, and may fail only where a number is in doubt.
+
+## What a second reader found
+
+One vector that recurred since a day without ids stopped the night, which has no way to say that it is another point. The night now allows such vectors in 1% of a feed, so a replay of fewer rows than that counts twice, as in 0.5.
+A model that a repeated ingest named was not recorded if another batch had it, and was lost when that one was dropped. It now is. The labels still lack it, which is a known issue.

@@ -119,6 +119,32 @@ def test_a_bot_of_many_cards_does_not_push_out_a_burst():
         assert in_order(rows, np.array([0, 1, 2, 3, 4, 5, 6, 6, 6]), top).tolist() == places
 
 
+def knots(sizes, k):
+    """Clusters of these sizes, farthest first. Neighbours beyond a cluster's own rows are not in the sample."""
+    ids, near = np.arange(sum(sizes)), []
+    for own in np.split(ids, np.cumsum(sizes)[:-1]):
+        near += [[*own[own != row], *[-1] * k][:k] for row in own]
+    earlier = np.repeat(1000 * np.arange(1, len(sizes) + 1), sizes)[:, None] + np.arange(k)
+    return Rows(ids, np.array(near), np.ones(len(ids)), earlier, np.ones((len(ids), k)))
+
+
+def test_a_bot_that_tries_each_card_a_few_times_is_no_flood_of_bursts():
+    sizes = [8] * 200 + [21] * 10
+    cards = np.repeat(np.arange(len(sizes)), sizes)
+    assert {*cards[in_order(knots(sizes, 20), cards, 100)[:49]]} >= {*range(200, 210)}
+
+
+@pytest.mark.parametrize(
+    ("far", "near", "bursts_are_far", "listed"),
+    [(45, 40, True, 45), (45, 40, False, 45), (45, 99, True, 45), (99, 40, True, 39), (99, 40, False, 24)],
+)
+def test_nearer_findings_take_places_only_from_a_flood(far, near, bursts_are_far, listed):
+    rows = knots([5] * (far + near), 4)
+    is_far = rows.ids < 5 * far
+    cards = np.where(is_far == bursts_are_far, rows.ids // 5 * 5, rows.ids)
+    assert is_far[in_order(rows, cards, 100)[:49]].sum() == listed
+
+
 def test_a_row_hides_only_among_more_of_its_day_than_chance_gives():
     assert [neighbours_that_hide(20, 2000, 2000 * days) for days in (30, 4, 2, 1)] == [11, 15, 19, 20]
     assert neighbours_that_hide(20, 40_000_000, 80_000_000) == 20 and neighbours_that_hide(1, 10, 300) == 1

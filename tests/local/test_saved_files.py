@@ -37,9 +37,10 @@ def csv(header: str, *rows: str) -> str:
 
 
 @pytest.mark.parametrize("gap", ["NA", "NULL", r"\N", "NaN", "None", "<NA>", "-"])
-def test_a_missing_id_among_integers_is_no_key(gap):
-    with pytest.raises(InputError, match="row 1 has a null id"):
-        kestrel.knn(csv("id,x", "7,0", f"{gap},1", "9,2"))
+@pytest.mark.parametrize("prefix", ["", "00", "txn-"])
+def test_a_missing_id_among_numbered_ones_is_no_key(gap, prefix):
+    with pytest.raises(InputError, match="row 1 has (a null|no) id"):
+        kestrel.knn(csv("id,x", f"{prefix}7,0", f"{gap},1", f"{prefix}9,2"))
     assert kestrel.knn(csv("id,x", "DE,0", f"{gap},1")).kept["key"].to_pylist() == ["DE", gap]
 
 
@@ -60,6 +61,17 @@ def test_the_header_that_pandas_gives_a_matrix_is_one():
 def test_rounded_cards_are_refused_though_nothing_says_that_they_are_cards(card, other):
     with pytest.raises(InputError, match="line 2 .* a program has rounded"):
         kestrel.knn(csv("id,x,card", f"1,0,{card}", f"2,1,{other}"), keep="card")
+
+
+def test_a_cell_of_text_does_not_hide_rounded_cards():
+    with pytest.raises(InputError, match="line 2 .* a program has rounded"):
+        kestrel.knn(csv("id,x,card", "1,0,4.11111E+15", "2,1,cash", "3,2,4.11112E+15"), keep="card")
+
+
+@pytest.mark.parametrize("cells", [("4.11111e+15", "3.7e+14"), ("4.111111111111111e+18", "")])
+def test_cards_that_r_or_pandas_rounded_are_refused(cells):
+    with pytest.raises(InputError, match="line 2 .* a program has rounded"):
+        kestrel.knn(csv("id,x,card", f"1,0,{cells[0]}", f"2,1,{cells[1]}"), keep="card")
 
 
 @pytest.mark.parametrize(

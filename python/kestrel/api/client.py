@@ -92,7 +92,7 @@ class Client:
         def store(source: Source, stamp: str = "") -> ingest.Acknowledgement:
             given = {"feed_stamp": stamp, "by_position": by_position, "first_id": first_id, "model": model}
             return ingest.ingest(
-                self._config, self._etcd, dataset, source, batch, with_equal_rows=with_equal_rows, **given
+                self._config, self._etcd, dataset, source, batch, equal_share=float(with_equal_rows), **given
             )
 
         def add(given, keep, stamp: str) -> ingest.Acknowledgement:

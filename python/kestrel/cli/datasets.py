@@ -128,7 +128,7 @@ def _ingest(arguments) -> None:
                     arguments.by_position,
                     arguments.first_id,
                     arguments.model,
-                    arguments.with_equal_rows,
+                    float(arguments.with_equal_rows),
                 )
             finally:
                 _status("")

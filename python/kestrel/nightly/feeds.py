@@ -29,6 +29,8 @@ from kestrel.nightly.unfinished import USUAL_MARKER, require_finished
 Answer = TypeVar("Answer")
 #: What the reports remember once a feed that was taken had the usual marker. Its folder may be removed.
 _HAD_MARKER = "had-marker"
+#: So much of a feed may have the vectors of days that were stored without ids, as a daily charge does. More is a replay.
+_RECURRING_SHARE = 1 / 100
 
 
 class Feeds:
@@ -132,6 +134,7 @@ class Feeds:
                     str(day),
                     feed_stamp=stamp,
                     model=settings.model,
+                    equal_share=_RECURRING_SHARE,
                 ).is_new
             except ConflictError:
                 # Only a live original refuses its replay, so the record must outlast it.

@@ -13,6 +13,8 @@ import numpy as np
 _ALIKE_RATIO = 1.3
 #: A ring is one finding. All rings' further cards together get this share of the list, so a bot costs the rest little.
 _FURTHER_CARDS_SHARE = 1 / 10
+#: The shares of the list that a flood of the other kind leaves. That of rings is small, since any new shop is a ring.
+_LEFT_TO_RINGS, _LEFT_TO_BURSTS = 1 / 10, 1 / 4
 
 
 class Rows(NamedTuple):
@@ -34,12 +36,13 @@ class Rows(NamedTuple):
 def in_order(rows: Rows, cards: np.ndarray, top: int) -> np.ndarray:
     """The row to list for each card, best first. `rows` are farthest first, and `cards` has a number for each one's card.
 
-    Bursts and the first card of each ring come before any ring's second. If those are too many for the view's half of
-    the list, bursts and rings each have a claim to half of that.
+    Bursts and the first card of each ring come before any ring's second, and the farthest of them first. A kind that
+    would fill the view's half of the list alone leaves some of that to the other.
     """
     places, near, labels = np.arange(len(cards)), _places_of_near(rows), clusters(rows)
     same = ((near >= 0) & (cards[near] == cards[:, None])).sum(axis=1)
-    is_burst = (2 * same >= (near >= 0).sum(axis=1)) & (same >= min(2, near.shape[1]))
+    # A sample takes one card's tries together, so a neighbour that it lacks counts as another card's.
+    is_burst = (2 * same >= near.shape[1]) & (same >= min(2, near.shape[1]))
     bursts = _first_of_each(places[is_burst], cards)
     others = places[~np.isin(cards, cards[bursts])]
     is_own_finding = ~(_hangs_on(rows, near, labels) | _has_known_cards(cards, labels))
@@ -47,9 +50,14 @@ def in_order(rows: Rows, cards: np.ndarray, top: int) -> np.ndarray:
     further = _first_of_each(others[~np.isin(cards[others], cards[firsts])], cards)
     further = further[np.argsort(_turns(labels[further]), kind="stable")]
     leaders = np.concatenate([bursts, firsts])
-    is_beyond_claim = np.concatenate([np.arange(len(bursts)), np.arange(len(firsts))]) >= max(1, top // 4)
-    chosen = leaders[np.lexsort((leaders, is_beyond_claim))]
     room = math.ceil(top / 2) - 1
+    gives_way = np.concatenate(
+        [
+            (len(kind) > room) & (np.arange(len(kind)) >= max(1, room - math.ceil(share * top)))
+            for kind, share in ((bursts, _LEFT_TO_RINGS), (firsts, _LEFT_TO_BURSTS))
+        ]
+    )
+    chosen = leaders[np.lexsort((leaders, gives_way))]
     return np.concatenate(
         [np.sort(chosen[:room]), chosen[room:top], further[: math.ceil(_FURTHER_CARDS_SHARE * top)]]
     )

@@ -68,6 +68,15 @@ def test_a_repeated_ingest_may_be_the_first_to_name_the_model(rig, flags):
         rig.client.ingest(dataset, rig.points(10, 10), model="v2")
 
 
+def test_a_model_that_a_repeat_named_outlasts_the_drop_of_the_other_batches(rig):
+    rig.client.ingest("outlasts", rig.points(10), batch="a")
+    rig.client.ingest("outlasts", rig.points(10, 10), batch="b", model="v1")
+    rig.client.ingest("outlasts", rig.points(10), batch="a", model="v1")
+    rig.kestrel("drop", "outlasts", "b")
+    with pytest.raises(InputError, match="has the model v1"):
+        rig.client.ingest("outlasts", rig.points(10, 20), model="v2")
+
+
 def test_a_slice_with_keys_does_not_try_again_because_another_has_landed(rig, monkeypatch):
     def keyed(first_id: int) -> pa.Table:
         return rig.points(10, first_id).set_column(0, "id", [[f"t{first_id + row}" for row in range(10)]])

@@ -2,6 +2,7 @@
 
 import os
 import re
+import shutil
 import signal
 import subprocess
 import sys
@@ -12,9 +13,10 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
 from kestrel.datasets.cardholders import Cardholders
-from kestrel.errors import InputError
+from kestrel.errors import ConflictError, InputError
 from kestrel.nightly.clock import STEPS
 
+from tests.cluster.catalog.stored import without_ids
 from tests.cluster.night.helpers import TODAY, configure, days_ago, deliver, night, record_of, rows_of
 
 BIN = Path(sys.executable).parent
@@ -208,3 +210,15 @@ def test_the_earlier_script_still_works_and_the_command_takes_over_its_lists(rig
     lists = {path.name: len(rows_of(rig, path.name)) for path in (rig.folder / "reports").glob("*.csv")}
     expected = {f"{days_ago(age)}.csv": 50 for age in range(3)} | {f"{days_ago(2)}.late.csv": 60}
     assert {name: count for name, count in lists.items() if "rejects" not in name} == expected
+
+
+def test_a_vector_that_recurs_since_a_day_without_ids_stops_no_night_but_a_replay_does(rig, capfd):
+    old, cards = ordinary(1)
+    table = pa.table({"vector": list(old.astype(np.float32)), "card_id": cards})
+    without_ids.ingest_table(rig, "cards", table, keep=["card_id"], batch=days_ago(1))
+    new = ordinary(0)[0]
+    write(rig, 0, np.r_[old[:100], new[100:]], cards)
+    assert night(rig) == ConflictError.exit_code and "100 of these vectors" in capfd.readouterr().err
+    shutil.rmtree(rig.folder / "feeds" / days_ago(0))
+    write(rig, 0, np.r_[old[:1], new[1:]], cards)
+    assert night(rig) == 0 and rows_of(rig, f"{days_ago(0)}.csv")

@@ -196,7 +196,7 @@ def unnamed_model(dataset: str, live: Sequence[Batch], batch: Batch) -> Iterator
 
 
 def name_model(etcd: Etcd, dataset: str, batch: Batch, model: str) -> Batch:
-    """Gives a live batch the model, if its dataset has none yet. Raises `InputError` if that has another."""
+    """Gives a live batch the model. Raises `InputError` if its dataset has another."""
     check_model(model)
     while True:
         known, outcome = summary.read(etcd, dataset, [Get(keys.batch(dataset, batch.name))])
@@ -208,8 +208,6 @@ def name_model(etcd: Etcd, dataset: str, batch: Batch, model: str) -> Batch:
             dataset, [each for each in known.samples if each.model not in ("", model)], named
         ):
             raise error
-        if any(each.model for each in known.samples):
-            return stored
         # Writing the dataset's record ends every vacancy, and outdates the summary.
         writes = [Put(found[0].key, named.encode()), Put(record[0].key, record[0].value)]
         if etcd.txn(

@@ -82,10 +82,13 @@ def finder(source: Source, kept: kept_files.KeptFiles) -> HasRowsOf:
     return has_rows_of
 
 
-def refuse_rows_without_ids(config: Config, etcd: Etcd, dataset: str, source: Source, key: str) -> None:
+def refuse_rows_without_ids(
+    config: Config, etcd: Etcd, dataset: str, source: Source, key: str, equal_share: float
+) -> None:
     """Raises `ConflictError` if the input seems to repeat rows that an earlier release stored without ids.
 
     No job could tell. The sign is a vector that each side has exactly once, since a bot repeats its own anyway.
+    Up to `equal_share` of the input's rows may be such.
     """
 
     def may_lack_ids(batch: Batch) -> bool:
@@ -122,12 +125,12 @@ def refuse_rows_without_ids(config: Config, etcd: Etcd, dataset: str, source: So
                 for places in in_parallel(partial(matches, folder), shards, _THREADS):
                     np.add.at(counts, places, 1)
                     owners[places] = number
-    if len(found := owners[(counts == 2) & (owners >= 0)]):
+    if len(found := owners[(counts == 2) & (owners >= 0)]) > equal_share * source.points.rows:
         name = suspects[np.bincount(found).argmax()].name
         raise ConflictError(
             f"{len(found):,} of these vectors are already in batches without ids, such as batch {name}, and would "
             f"count twice: `kestrel drop {dataset} {name}` before you send its rows again; if these are other points "
-            "that only look the same, pass --with-equal-rows (`with_equal_rows=True` in Python)"
+            "that only look the same, give `kestrel ingest` --with-equal-rows (`with_equal_rows=True` in Python)"
         )
 
 

@@ -70,13 +70,13 @@ def ingest(
     by_position: bool = False,
     first_id: int | None = None,
     model: str | None = None,
-    with_equal_rows: bool = False,
+    equal_share: float = 0,
 ) -> Acknowledgement:
     """Returns once every point is fsynced on two hosts and the batch is recorded. Safe to repeat.
 
     `progress` hears how many rows are stored so far. Raises `InputError`, and adds nothing, if the input's files
     change before all are stored. For `by_position`, see `Batch`. `first_id` is the
-    user's, if there is one. Files must have been opened with it. `with_equal_rows` skips `identity.refuse_rows_without_ids`.
+    user's, if there is one. Files must have been opened with it. For `equal_share`, see `identity.refuse_rows_without_ids`.
     """
     datasets.check_name("dataset", dataset)
     if name is not None:
@@ -105,7 +105,7 @@ def ingest(
                     offer = offer or _validated(
                         dataset, matched, stack, name, feed_stamp, by_position, first_id, model
                     )
-                    acknowledgement = _add(config, session, offer, upload, progress, with_equal_rows)
+                    acknowledgement = _add(config, session, offer, upload, progress, equal_share)
                 except FolderLost:
                     continue
                 except admission.Unmatched:  # Another batch has come since this input was matched.
@@ -270,14 +270,16 @@ def _add(
     offer: _Offer,
     upload: Upload,
     progress: Callable[[int], None],
-    with_equal_rows: bool,
+    equal_share: float,
 ) -> Acknowledgement:
     etcd, is_open, unanswered = session.etcd, True, None
     times = StoredTimes(partial(_kept_files, config, etcd, config.store_client(), offer))
     offer = offer._replace(candidate=offer.candidate._replace(times_fit=times.fit))
     room = admission.admit(etcd, offer.dataset, offer.candidate)
-    if not (isinstance(room, Batch) or with_equal_rows):
-        identity.refuse_rows_without_ids(config, etcd, offer.dataset, offer.source, offer.kept.key)
+    if not isinstance(room, Batch) and equal_share < 1:
+        identity.refuse_rows_without_ids(
+            config, etcd, offer.dataset, offer.source, offer.kept.key, equal_share
+        )
     while not isinstance(room, Batch):
         if not is_open:
             # An unanswered record may have landed and been dropped since. Starting over would undo that.
