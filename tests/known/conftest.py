@@ -1,6 +1,6 @@
 """Fixtures for the tests of known issues."""
 
-from tests.cluster.conftest import start_rig
-from tests.lake.conftest import s3
+from tests.cluster.conftest import rig, start_module_rig, start_rig
+from tests.lake.conftest import s3, sandbox
 
-__all__ = ["s3", "start_rig"]
+__all__ = ["rig", "s3", "sandbox", "start_module_rig", "start_rig"]

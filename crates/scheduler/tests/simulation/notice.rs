@@ -273,3 +273,28 @@ fn simulate(seed: u64) -> bool {
 fn random_faults_during_a_hand_over_break_no_promise() {
     check_seeds(simulate);
 }
+
+/// A known issue. The hand-overs use all the room, so the regions of those that do not finish get no helpers.
+#[test]
+#[should_panic(expected = "the notice cost more")]
+fn a_racks_notice_costs_no_more_than_its_death() {
+    let runs = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../journal/runs");
+    let report = read_report(&runs.join("1200m-380-machines.json.xz")).unwrap();
+    let scaling = Scaling { machines: Some(60), ..Scaling::NONE };
+    let model = Model::recorded(Record::new(&report, scaling).unwrap());
+    let scenario = Scenario {
+        rack_machines: 3,
+        has_shards_across_racks: true,
+        tunnel_bytes_per_second: Some(60e6),
+        step_seconds: 0.3,
+        ..Scenario::of(Vec::new())
+    };
+    let at = start_of(&scenario.world(&model).run(&[]).unwrap(), Stage::Shrink);
+    let [dead, warned] = [NO_NOTICE, 20.0].map(|seconds| {
+        let leaves = [30, 31, 32].map(|host| Leave { host, at, seconds: Some(seconds) });
+        let report = run(scenario.world(&model), &leaves, &[]).0.unwrap();
+        (report.seconds, report.replication)
+    });
+    assert!(dead.1 < 2.0, "{dead:?}");
+    assert!(warned.0 <= dead.0 && warned.1 < 2.0, "the notice cost more: {warned:?} against {dead:?}");
+}

@@ -1,0 +1,38 @@
+"""What a restore loses of an ingest that was repeated."""
+
+import pytest
+from kestrel.cluster.catalog import keys
+
+from tests.cluster.restore.test_across_a_restore import restore
+from tests.cluster.restore.test_order_of_orphans import add, names, wait_for_labels
+from tests.known.marks import known_but_not_run
+
+
+@pytest.fixture(scope="module")
+def restored(start_module_rig):
+    """The backup predates every batch. The labels of the dataset `old` are as 0.3 wrote them."""
+    rig = start_module_rig(2)
+    rig.kestrel("backup", rig.folder / "backup")
+    folders = {name: add(rig, "old", name) for name in "ab"}
+    for model in (None, "v1"):
+        rig.client.ingest("named", rig.points(20), batch="a", model=model)
+    restore(rig)
+    wait_for_labels(rig)
+    for name, folder in folders.items():
+        label = rig.etcd.get(keys.label(folder))
+        label.value["records"][keys.batch("old", name)]["ordinal"] = []
+        rig.etcd.put(label.key, label.value)
+    add(rig, "old", "a")
+    rig.kestrel("orphans", "adopt", folders["b"])
+    rig.kestrel("orphans", "adopt", "--all")
+    return rig
+
+
+@known_but_not_run("such an orphan has no ordinal to give")
+def test_a_repeated_ingest_takes_the_place_of_an_orphan_of_0_3(restored):
+    assert names(restored, "old") == "ab"
+
+
+@known_but_not_run("the labels on the disks keep the batch's first record")
+def test_a_model_that_a_repeated_ingest_named_outlives_a_restore(restored):
+    assert [batch.model for batch in restored.client.batches("named")] == ["v1"]
