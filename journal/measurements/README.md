@@ -69,3 +69,4 @@ These are in order of time. The first five ran `cards`, with the earlier exchang
 | [second-reading-of-the-sweep-and-the-night](second-reading-of-the-sweep-and-the-night.md) | Do the bounds after `68381c1c` hold, do tests catch errors in them, and does a night bear real feeds? | They hold. Eight of 22 planted errors passed their likeliest tests. Two faults stopped a night, and both are mended. | For the commits that it names. |
 | [last-check-of-0.5](last-check-of-0.5.md) | Do the promises hold where the sweep, groups and teams meet notice, resumed jobs and restores? | Nothing was found in 526 small jobs among 286 faults. It lists the crossings that occurred, and those that did not. | For the commits that it names. |
 | [full-runs-of-ci](full-runs-of-ci.md) | What failed in the full runs of CI, and why? | Three tests, each for its own setting, one fault of the product, a download and a crowded seed. The last run passed. | For the commits that it names. |
+| [checks-of-0.5-and-its-fixes](checks-of-0.5-and-its-fixes.md) | What did independent checks find in 0.5, and in the fixes after it? | One loss in 0.5. Most of the new rules made something worse at first. | For the commits of that time. |
