@@ -35,3 +35,8 @@ The night's own day keeps a main job even if it is not due, since that job shows
 It is kept whatever its frozen cards and `k`, so that freezing the night's list does not cost a search.
 
 Old days expire before any is caught up, so that full disks cannot stop every night. A missed day's window is thus shorter by the days that it is late.
+
+## What a second reader found
+
+Two facts still lived only in `DAY.json`, which may now be moved: that a feed is a replay, and which days have ever expired.
+So an archived log let a replay in once its original had expired. And `job_days` nights after a window grew, an old day was listed again. Both facts are now files in `.lists`.

@@ -20,7 +20,8 @@ Jobs had at most about 160,000 points. No bug was planted to test these checkers
 | Repair without etcd | Chains of losses with two and three copies, and a link that works one way. | [A host with an empty disk counted as a holder](../bugs/empty-replacement-counted-as-a-holder.md). |
 | [Issued files](../designs/issued-files.md) | | Racks that were put back never counted. That was worse than 0.5. |
 | [The rows that hide](../designs/rows-that-hide.md) | | Two ways to lose bursts. Both were worse than 0.5. |
-| [A row's identity](../designs/row-numbers.md), and CSV files | | Three gaps, and a night that one recurring vector stopped, which was worse than 0.5. |
+| [A day's own list](../designs/a-days-own-list.md) | | Two facts that went with an old log. |
+| [A row's identity](../designs/row-numbers.md), and CSV files | 13 mixes of ids, keys and matrices kept their digests across the upgrade. | Four gaps, and a night that one recurring vector stopped, which was worse than 0.5. |
 | [Seats](../designs/seats.md) | | Two ways to two catalogs, both through drained hosts. |
 
 So most of the new rules made something worse than it had been, and their authors' own tests showed none of it.
@@ -42,3 +43,5 @@ One new test of repair, `test_the_files_of_a_node_that_has_left_are_copied_altho
 - Far queries with k = 100 ended at a replication of 2.28, with a warning, and took over four times the CPU. Release 0.5 ended at 1.93.
 - Denormal data with k = 600 was forecast at 1.55, and ended at 47.
 - Sketched queries beside a bot peaked at 140 MiB under `--memory 100MiB`.
+- `verify` calls a right export wrong if its numbered feeds are given with descending first ids. Its help asks for the other order.
+- Once each: pandas' header `,0,1,2` was refused by default, a joined CSV's header with another name for the id became a point, and Parquet with a column of times was refused beside a CSV.

@@ -36,3 +36,19 @@ def test_a_repeated_ingest_takes_the_place_of_an_orphan_of_0_3(restored):
 @known_but_not_run("the labels on the disks keep the batch's first record")
 def test_a_model_that_a_repeated_ingest_named_outlives_a_restore(restored):
     assert [batch.model for batch in restored.client.batches("named")] == ["v1"]
+
+
+@known_but_not_run("only the catalog learns that the batch was kept, and the disks report its drop again")
+def test_a_batch_that_was_kept_after_a_restore_is_not_called_dropped_after_the_next(start_rig):
+    rig = start_rig(2)
+    folder = add(rig, "cards", "a")
+    rig.client.run("cards", "holds-the-files", 3)
+    rig.kestrel("backup", rig.folder / "backup")
+    rig.client.drop("cards", "a")
+    rig.until(lambda: all((node.dir / "removed" / folder).exists() for node in rig.config.nodes.values()))
+    restore(rig)
+    rig.until(lambda: not rig.etcd.list(keys.UNHEARD))
+    assert "Kept" in rig.kestrel("orphans", "adopt", folder).stdout
+    rig.kestrel("backup", rig.folder / "backup")
+    restore(rig)
+    rig.kestrel("run", "cards", "--job=later", "--k=3")

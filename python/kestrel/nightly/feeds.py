@@ -113,7 +113,7 @@ class Feeds:
         live = datasets.batches_so_far(etcd, settings.dataset)
         taken = {each for batch in live if (each := date_of(batch.name)) and str(each) == batch.name}
         if day not in taken:
-            require_finished(settings, day, self._reports.remembers(_HAD_MARKER))
+            require_finished(settings, day, self._reports.recall(_HAD_MARKER) is not None)
 
         def store(source: Source, stamp: str) -> bool:
             def rows() -> str:
@@ -142,7 +142,7 @@ class Feeds:
                 for original in (batch for batch in live if _rows_of(batch) == own):
                     if date_of(original.name) == day:  # This host has sent its slice itself.
                         return False
-                    self._reports.update(day, replay={"of": original.name, "rows": own})
+                    self._reports.remember(f"replay-{day}", f"{original.name}\n{own}")
                 raise
 
         if is_new := bool(self._read(etcd, day, store)):
@@ -173,11 +173,16 @@ class Feeds:
 
     def _refuse_old_replay(self, day: date, rows: Callable[[], str]) -> None:
         """An original that was dropped before its time was the wrong one of the two."""
-        replay = self._reports.log(day).get("replay")
-        if replay and (date_of(replay["of"]) or date.max) < self._days.first and replay["rows"] == rows():
+        reports, fact = self._reports, f"replay-{day}"
+        original, _, its_rows = (reports.recall(fact) or "").partition("\n")
+        record = str(reports.path_of(fact))
+        if not original and (logged := reports.log(day).get("replay")):  # Where 0.5 kept it.
+            original, its_rows = logged["of"], logged["rows"]
+            record = f"`replay` from {reports.folder / f'{day}.json'}"
+        if (date_of(original) or date.max) < self._days.first and its_rows == rows():
             raise ConflictError(
-                f"{self._settings.feed_of(day)} repeats the rows of {replay['of']}: deliver the day's own feed, "
-                f"or to take this one, remove `replay` from {self._reports.folder / f'{day}.json'}"
+                f"{self._settings.feed_of(day)} repeats the rows of {original}: deliver the day's own feed, "
+                f"or to take this one, remove {record}"
             )
 
     def _feed(self, day: date) -> Feed:

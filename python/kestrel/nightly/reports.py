@@ -159,15 +159,21 @@ class Reports:
                         path.rename(path.with_name(f"unlisted-{path.name}"))
                 self.update(day)
 
-    def remember(self, fact: str) -> None:
-        """Records, for good, something that is true of the dataset."""
-        if not self.remembers(fact):
+    def remember(self, fact: str, text: str = "") -> None:
+        """Records something that is true of the dataset, where it outlasts the logs."""
+        if self.recall(fact) != text:
             self._memory.mkdir(exist_ok=True)
-            write_for_user(self._memory / fact, b"")
+            write_for_user(self.path_of(fact), text.encode())
 
-    def remembers(self, fact: str) -> bool:
-        """Whether any night has recorded it."""
-        return (self._memory / fact).exists()
+    def recall(self, fact: str) -> str | None:
+        """The text with which a night has recorded it."""
+        with contextlib.suppress(FileNotFoundError):
+            return self.path_of(fact).read_text()
+        return None
+
+    def path_of(self, fact: str) -> Path:
+        """The file to remove, to have it forgotten."""
+        return self._memory / fact
 
     def _finish(self, day: date) -> bool:
         """Moves the files of the last commit to their names, the list last. Returns whether there were any.

@@ -32,6 +32,7 @@ from kestrel.nightly.settings import Settings, parse_day
 from kestrel.nightly.sizes import Sizes
 
 Answer = TypeVar("Answer")
+_EXPIRED_BEFORE = "expired-before"
 #: Another try may help with these. Full disks are being freed of what has just expired.
 _PASSING = UnavailableError, JobFailedError, StorageError
 
@@ -78,9 +79,11 @@ class _Night:
 
     def run(self) -> Record:
         recent = [self._reports.log(day) for day in self._reports.days()[: self._settings.job_days]]
-        firsts = filter(None, (record.get("first_day") for record in recent))
+        firsts = [self._reports.recall(_EXPIRED_BEFORE), *(record.get("first_day") for record in recent)]
         #: The days before this one have expired at some time, though a longer window may bring them back.
-        self._expired_before = max(map(date.fromisoformat, firsts), default=date.min)
+        self._expired_before = max(
+            (date_of(first) or date.min for first in firsts if first), default=date.min
+        )
         self._clock = Clock(recent, self._settings.due(self._started), self._voice.show, self._warn)
         with self._clock.ticking(), self._reports.locked(self._voice.note, self._warn):
             self._days, self._expired = self._window()
@@ -120,6 +123,7 @@ class _Night:
     def _steps(self) -> None:
         settings, day = self._settings, self._day
         with self._step("expire") as step:
+            self._reports.remember(_EXPIRED_BEFORE, str(max(self._expired_before, self._days.first)))
             self._patiently(self._require_no_orphans)
             # Room is made first, so that full disks cannot stop every later night. Only a current night may drop all.
             before = day - timedelta(settings.days - 1), day - timedelta(settings.job_days - 1)

@@ -11,7 +11,7 @@ import pyarrow.parquet as pq
 import pytest
 from kestrel.errors import ConflictError, InputError
 
-from tests.cluster.night.helpers import allow_short, days_ago, main_jobs, night, parquet
+from tests.cluster.night.helpers import allow_short, days_ago, deliver, main_jobs, night, parquet
 
 
 def test_three_nights_of_ordinary_feeds_end_with_each_days_planted_cards(rig):
@@ -282,7 +282,8 @@ def test_a_replay_never_takes_the_place_of_the_older_feed(rig, honest, is_new):
     assert taken == {days_ago(age) for age in feeds if age != replay}
 
 
-def test_a_replay_stays_refused_once_its_original_has_expired(rig):
+@pytest.mark.parametrize("log", ["moved", "of 0.5"])
+def test_a_replay_stays_refused_once_its_original_has_expired(rig, log):
     original, replayed, today = map(days_ago, (30, 1, 0))
     feeds = {day: rig.folder / f"feeds/{day}" for day in (original, replayed, today)}
     for folder in (rig.folder / "reports", rig.folder / "backups", *feeds.values()):
@@ -293,11 +294,31 @@ def test_a_replay_stays_refused_once_its_original_has_expired(rig):
     shutil.copy(feeds[original] / "part.parquet", feeds[replayed])
     assert night(rig, replayed) == ConflictError.exit_code
     (feeds[replayed] / "_SUCCESS").touch()
+    record = json.loads((path := rig.folder / f"reports/{replayed}.json").read_text())
+    path.unlink()
+    if log == "of 0.5":
+        of, rows = (memory := rig.folder / f"reports/.lists/replay-{replayed}").read_text().split("\n")
+        memory.unlink()
+        path.write_text(json.dumps(record | {"replay": {"of": of, "rows": rows}}))
     assert night(rig, today) == ConflictError.exit_code
     assert [batch.name for batch in rig.client.batches("cards")] == [today]
     assert not (cards := rig.folder / f"reports/{replayed}.csv").exists()
     own.replace(feeds[replayed] / "part.parquet")
     assert night(rig, today) == 0 and cards.exists()
+
+
+def test_a_longer_window_lists_no_day_again_once_the_logs_of_the_shorter_one_are_gone(rig):
+    """The second day repeats rows of the first, which has expired by the time the window grows."""
+    first, second = (deliver(rig, age) / "part.parquet" for age in (3, 2))
+    pq.write_table(pa.concat_tables([pq.read_table(first)[:20], pq.read_table(second)]), second)
+    for age in 2, 1, 0:
+        if age < 2:
+            deliver(rig, age)
+        assert night(rig, days_ago(age), days=2) == 0
+    shutil.rmtree(first.parent)
+    for log in (rig.folder / "reports").glob("*.json"):
+        log.unlink()
+    assert night(rig, days=30) == 0 and not list((rig.folder / "reports").glob("*late*"))
 
 
 def test_tomorrows_night_counts_as_the_latest(rig, capfd):
