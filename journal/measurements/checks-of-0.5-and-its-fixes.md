@@ -19,8 +19,8 @@ Jobs had at most about 160,000 points. No bug was planted to test these checkers
 | Queries sent by sketch | The proof. 1,291 random jobs equal brute force under three kernels, about 110 digests equal those of 0.5, and 25 jobs on a cluster were exact among faults. Ray was not tried. | Nothing. |
 | Repair without etcd | Chains of losses with two and three copies, and a link that works one way. | [A host with an empty disk counted as a holder](../bugs/empty-replacement-counted-as-a-holder.md). |
 | [Issued files](../designs/issued-files.md) | | Racks that were put back never counted. That was worse than 0.5. |
-| [The rows that hide](../designs/rows-that-hide.md) | | Two ways to lose bursts. Both were worse than 0.5. |
-| [A day's own list](../designs/a-days-own-list.md) | | Two facts that went with an old log. |
+| [The rows that hide](../designs/rows-that-hide.md) | | Three ways to lose bursts. All were worse than 0.5. |
+| [A day's own list](../designs/a-days-own-list.md) | An upgrade from 0.5 listed no day again. | Two facts that went with an old log. |
 | [A row's identity](../designs/row-numbers.md), and CSV files | 13 mixes of ids, keys and matrices kept their digests across the upgrade. | Four gaps, and a night that one recurring vector stopped, which was worse than 0.5. |
 | [Seats](../designs/seats.md) | | Two ways to two catalogs, both through drained hosts. |
 

@@ -17,10 +17,8 @@ from kestrel.nightly.drift import DRIFT_RATIO
 from kestrel.nightly.lookups import even_sample, lists_of, matrix, rows_in
 from kestrel.nightly.rings import Rows
 
-#: The sample has so many rows for each place in the list, within these bounds. Beside a loose bot it has the most.
-_ROWS_PER_PLACE, ROWS_MIN, ROWS_MAX = 20, 1 << 14, 1 << 18
-#: A bot is loose if its rows in the sample, as a share of all there, have so many different pairs of nearest earlier rows.
-_LOOSE_SHARE = 1 / 64
+#: A smaller sample misses the loose bursts at the edge of a day's honest rows.
+SAMPLE_ROWS = 1 << 18
 
 
 class Bar(NamedTuple):
@@ -51,13 +49,8 @@ def neighbours_that_hide(k: int, day_rows: int, all_rows: int) -> int:
 def find(window: JobResult, past: JobResult, top: int) -> Rows:
     """Rows that hide, farthest from the past first. They are all of them, unless the day is large."""
     bar = _bar(window, past)
-    for count in sorted({min(max(_ROWS_PER_PLACE * top, ROWS_MIN), ROWS_MAX), ROWS_MAX}):
-        sample = _spread(past, count, bar.distance)
-        rows = _with_neighbours(window, past, _hiding(window, sample, bar), bar, top)
-        pairs = np.unique(rows.earlier[rings.is_among_unseen(rows), :2], axis=0)
-        if len(pairs) <= _LOOSE_SHARE * count:
-            break
-    return rows
+    sample = _spread(past, SAMPLE_ROWS, bar.distance)
+    return _with_neighbours(window, past, _hiding(window, sample, bar), bar, top)
 
 
 def _spread(past: JobResult, count: int, least: float) -> pa.Table:

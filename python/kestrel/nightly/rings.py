@@ -72,7 +72,7 @@ def clusters(rows: Rows, across_gaps: bool = True) -> np.ndarray:
     return _components(len(near), *map(np.concatenate, zip(*links, strict=True)))
 
 
-def is_among_unseen(rows: Rows) -> np.ndarray:
+def _is_among_unseen(rows: Rows) -> np.ndarray:
     """Whether most of each row's neighbours are not among the rows, as in a sample of a large bot."""
     counts: np.ndarray = (_places_of_near(rows) < 0).sum(axis=1)
     return 2 * counts > rows.near.shape[1]
@@ -83,7 +83,7 @@ def _links_across_gaps(rows: Rows, shift: float) -> tuple[np.ndarray, np.ndarray
 
     Densities are compared by their powers of two, whose bounds `shift` moves.
     """
-    places = np.flatnonzero(is_among_unseen(rows))
+    places = np.flatnonzero(_is_among_unseen(rows))
     earlier, distances = rows.earlier[places].ravel(), rows.distances[places].ravel()
     places = places.repeat(rows.earlier.shape[1])
     with np.errstate(divide="ignore", invalid="ignore"):

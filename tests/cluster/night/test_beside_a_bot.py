@@ -46,8 +46,7 @@ def listed(rig) -> list[str]:
 @pytest.mark.parametrize("seed", SEEDS)
 def test_a_bot_with_most_of_the_day_hides_nothing(rig, monkeypatch, seed, spread):
     """The sample is made so small that the bot is many times its size. Each of the bot's rows has a card of its own."""
-    monkeypatch.setattr(hiding, "ROWS_MIN", 1024)
-    monkeypatch.setattr(hiding, "ROWS_MAX", 2048)
+    monkeypatch.setattr(hiding, "SAMPLE_ROWS", 2048)
     random = np.random.default_rng(seed)
     size, (near, far) = int(random.integers(5000, 20_000)), random.uniform(8, 30, 2)
     deliver(
@@ -99,8 +98,7 @@ def test_cards_that_are_frozen_during_the_night_give_their_places_to_others(rig)
 
 @known("seen from the earlier days, its rows are like the bot's, so the sample may have none of them")
 def test_bursts_in_the_midst_of_a_loose_bot_that_far_outgrows_the_sample_are_listed(rig, monkeypatch):
-    monkeypatch.setattr(hiding, "ROWS_MIN", 256)
-    monkeypatch.setattr(hiding, "ROWS_MAX", 256)
+    monkeypatch.setattr(hiding, "SAMPLE_ROWS", 256)
     random = np.random.default_rng(0)
     bursts = [(spot(random, 0, 17 + at, 0.4, 30), [f"burst-{at}"] * 30) for at in range(8)]
     deliver(rig, random, (spot(random, 0, 20, 2, 30_000), [f"bot-{row}" for row in range(30_000)]), *bursts)

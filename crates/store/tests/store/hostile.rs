@@ -131,7 +131,7 @@ impl Bare {
             ClientTlsConfig::new().ca_certificate(Certificate::from_pem(&IDENTITY.0)).domain_name("kestrel");
         let endpoint = Endpoint::from_shared(format!("https://{}", node.peer.address)).unwrap();
         let channel = runtime.block_on(endpoint.tls_config(tls).unwrap().connect()).unwrap();
-        Self { flight: FlightServiceClient::new(channel), runtime, version: "1" }
+        Self { flight: FlightServiceClient::new(channel), runtime, version: "2" }
     }
 
     fn request<T>(&self, message: T) -> Request<T> {
@@ -209,8 +209,8 @@ fn a_put_that_is_cut_short_oversized_or_lacks_a_batch_leaves_nothing() {
 #[test]
 fn another_wire_version_is_refused_by_name() {
     let node = Node::start("a");
-    let refusal = Bare { version: "2", ..Bare::connect(&node) }.get(TICKET).unwrap_err();
-    assert!(refusal.message().contains("wire version 1"), "{refusal}");
+    let refusal = Bare { version: "1", ..Bare::connect(&node) }.get(TICKET).unwrap_err();
+    assert!(refusal.message().contains("wire version 2"), "{refusal}");
 }
 
 #[test]
