@@ -82,13 +82,16 @@ def test_a_job_whose_priority_is_raised_stays_ahead_of_newer_ones(rig):
 
 
 @known_but_not_run("shards count as nothing, wherever they are read")
-def test_the_replication_counts_shards_that_crossed_the_network(rig):
+def test_the_replication_counts_shards_that_crossed_the_network(start_rig):
+    """Two nodes hold no shard, and take tasks from the queues of the two that do."""
+    rig = start_rig(4, repair_after_seconds=3600)
+    rig.kill("node2"), rig.kill("node3")
     for batch in range(12):
-        rig.client.ingest("fetched", rig.points(2000, 2000 * batch))
-    kinds = [rig.client.run("fetched", f"fetched-{n}", 3, regions=n).report["kinds"] for n in (1, 6)]
-    fetched = sum(each["shard"]["network_bytes"] for each in kinds)
-    assert fetched, "no shard was fetched"
-    assert sum(each["shard"]["replicated_bytes"] for each in kinds) >= fetched
+        rig.client.ingest("cards", rig.points(2000, 2000 * batch))
+    rig.cluster.up()
+    rig.arm("task.route.start", "always sleep 1000")
+    shards = rig.client.run("cards", "night", 3, regions=4).report["kinds"]["shard"]
+    assert shards["replicated_bytes"] >= shards["network_bytes"] > 0
 
 
 @known_but_not_run("it has the same bytes as a bot's next day")
