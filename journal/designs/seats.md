@@ -36,6 +36,9 @@ drained and taken back. No older catalog acknowledges after a newer while one fo
 **A wrong guess.** We first noted every drained host as retired, and counted on the members' own lists to keep their seats. But a spare has no such list. A tester drained the three members, cut them off, and restored on a spare.
 The model had missed it, since it counted no drained host as a seat that remembers. Now no present or wanted member is noted (`cold_start.retired`), so the seats of any note meet every list of three members.
 
+The same tester then undid two drains while one host was off, and moved members there. Beside two stand-ins, that host's outdated note alone retired them. So a backup's members are seats too, at the price of a stand-in for one that
+has retired since. If the backup is as outdated as the note, the hole remains. To give empty disks a veto would close it, but every lost disk would then need a stand-in for each retired host.
+
 **Costs.** A stand-in for each dead seat before a restore. A cluster that has grown can move one member to its new hosts, and not two. One fault, a lost rack and a power cut need no operator, as before.
 
 **What no rule closes.** Every seat forgets, as when all the replaced machines return together. A name is given away while its machine runs. Someone vouches for old disks. A cluster that began as one host must put a majority on added ones,

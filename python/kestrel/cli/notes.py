@@ -109,7 +109,7 @@ NOTES: dict[str, str] = {
         This host and two others become the members of etcd: the former members if they answer, and otherwise hosts
         in different racks that have 70 MB free and are not drained. Commands that are under way exit with 7.
 
-        It needs every control host that is not retired. If none of their disks is left to tell who was retired, it
+        It needs every control host that is not retired, and the backup's members. If none of their disks is left to tell who was retired, it
         needs those too. After restoring a backup from before a host was retired, drain it again.
 
         A batch that the backup lists but whose files are gone cannot be mended: drop it, and ingest its feed again.

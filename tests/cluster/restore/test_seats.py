@@ -106,6 +106,17 @@ def test_retired_hosts_cannot_restore_by_themselves_and_are_not_needed(start_clu
         assert "is restored." in cluster.kestrel("restore", tmp_path / "backup", "--overwrite").stdout
 
 
+def test_the_members_of_a_backup_keep_their_seats(start_cluster, tmp_path):
+    cluster, staying = start_and_back_up(start_cluster, 4, tmp_path), ["host0", "host1", "host3"]
+    until(lambda: not cluster.kestrel("etcd", "replace", "host2", "host3", check=False).returncode)
+    cluster.kestrel("drain", "node2")
+    crash(cluster, "host2")
+    until(lambda: all(RetiredHosts(cluster.config, host).read() == ["host2"] for host in staying))
+    until(lambda: all("host2" not in EtcdDisk(cluster.config, host).report().members for host in staying))
+    refused = cluster.kestrel("restore", tmp_path / "backup", "--overwrite", check=False)
+    assert refused.returncode == 7 and "host2 may hold a catalog" in refused.stderr
+
+
 def test_drained_members_keep_their_seats(start_cluster, tmp_path):
     cluster = start_and_back_up(start_cluster, 5, tmp_path)
     for node in ("node0", "node1", "node3"):

@@ -175,7 +175,7 @@ class World:
         file = max(self.rng.choice([2, 3, 4, 5, *[self.hosts[me].file] * 6]), NAMES.index(me) + 1)
         reports, saved = self.ask(me, file), self.rng.choice(self.backups)
         known = {*NAMES[:file], *saved.wanted}.union(*({*r.members, *r.hosts} for r in reports.values()))
-        for name in cold_start.seats(known, reports):
+        for name in cold_start.seats(known, reports, saved.wanted):
             if name not in reports or (name not in reports[me].hosts and reports[name].generation):
                 return
         members = cold_start.successors(reports, me, dict.fromkeys(NAMES, ""), NAMES[self.founded :])
@@ -352,15 +352,15 @@ def test_catalogs_are_restored_again_and_again_and_beside_retired_hosts_that_are
 def test_the_model_finds_one_silent_seat_that_is_excused(monkeypatch):
     rule = cold_start.seats
 
-    def weakened(hosts, reports):
-        return [*reports] if len({*hosts} - {*reports}) == 1 else rule(hosts, reports)
+    def weakened(hosts, reports, members=()):
+        return [*reports] if len({*hosts} - {*reports}) == 1 else rule(hosts, reports, members)
 
     monkeypatch.setattr(cold_start, "seats", weakened)
     assert first_story(has_one_although_a_seat_remembers, 99)
 
 
 def test_the_model_finds_a_retirement_that_one_note_decides(monkeypatch):
-    def weakened(hosts, reports):
+    def weakened(hosts, reports, members=()):
         retired = {name for report in reports.values() for name in report.retired or ()}
         return [host for host in hosts if host in reports or host not in retired]
 
@@ -369,6 +369,9 @@ def test_the_model_finds_a_retirement_that_one_note_decides(monkeypatch):
 
 
 def test_the_model_finds_members_that_are_noted_as_retired(monkeypatch):
+    """The backup's members would stop that restore too."""
+    rule = cold_start.seats
+    monkeypatch.setattr(cold_start, "seats", lambda hosts, reports, _=(): rule(hosts, reports))
     monkeypatch.setattr(cold_start, "retired", lambda drained, _: sorted(drained))
     assert first_story(has_two_at_once, 0, ["drained members"])
 
@@ -397,3 +400,20 @@ def test_no_catalog_acknowledges_after_a_newer_one_although_disks_forget(forgetf
     assert world.acknowledging() == {2}
     world.hosts |= {name: Host(3, old, side=1) for name in forgetful}
     assert not settle()
+
+
+@pytest.mark.parametrize(
+    "backed_up",
+    ["bde", pytest.param("abc", marks=known("nothing that the restore reaches knows of the move"))],
+)
+def test_one_outdated_note_beside_two_stand_ins_retires_no_member(backed_up):
+    """`a` was off while the drains of `d` and `e` were undone, and members moved there."""
+    world = World(seed=0, spoiled_disks=0)
+    world.hosts = {"a": Host(5, Report(1, "abc", True, retired="de")), "b": Host(5), "c": Host(5)}
+    world.hosts |= {name: Host(5, Report(1, "bde", True), side=1, is_running=True) for name in "de"}
+    world.catalogs = {1: Catalog({*"bde"}, {*"bde"})}
+    world.founded, world.backups = 5, [Catalog({*backed_up}, {*backed_up})]
+    world.restore("a")
+    for me in "abc" * 4:
+        world.supervise(me)
+    assert world.acknowledging() == {1}

@@ -70,13 +70,14 @@ def retired(drained: Iterable[str], members: Collection[str]) -> list[str]:
     return sorted(host for host in drained if host not in members)
 
 
-def seats(hosts: Iterable[str], reports: Mapping[str, Report]) -> list[str]:
+def seats(hosts: Iterable[str], reports: Mapping[str, Report], members: Iterable[str] = ()) -> list[str]:
     """Those of the control `hosts` that may hold the catalog: all, but for silent ones that every note has as retired.
 
-    One host that knows better is enough to keep a seat, and so is a list of members that names it.
+    One host that knows better is enough to keep a seat, and so is a list of members that names it. `members`
+    are those of a backup, which may be newer than the only note that is left.
     """
     notes = [report.retired for report in reports.values() if report.retired is not None]
-    kept = {*reports}.union(*(report.members for report in reports.values()))
+    kept = {*reports, *members}.union(*(report.members for report in reports.values()))
     return [host for host in hosts if host in kept or not notes or any(host not in note for note in notes)]
 
 

@@ -184,7 +184,8 @@ def _require_every_seat(config: Config, draft: Etcd, founder: str, reports: dict
     """Refuses a restore that would not wait for some seat. Any one file, disk or backup may know too few hosts."""
     recorded, saved = topology.read(draft), draft.get(DESIRED_MEMBERS)
     whole = recorded.complete(config)
-    rosters = [*(report.members for report in reports.values()), *([saved.value["hosts"]] if saved else [])]
+    members = saved.value["hosts"] if saved else []
+    rosters = [members, *(report.members for report in reports.values())]
     files = [[host.name for host in config.control_hosts], *(report.hosts for report in reports.values())]
     known = {*list(recorded.hosts)[:CONTROL_HOSTS]}.union(*rosters, *files)
     if unasked := [name for name in known if name in whole.hosts and name not in config.hosts]:
@@ -193,7 +194,7 @@ def _require_every_seat(config: Config, draft: Etcd, founder: str, reports: dict
     awaited = reports[founder].hosts or files[0]
     if needed := [
         name
-        for name in seats(sorted(known), reports)
+        for name in seats(sorted(known), reports, members)
         if name not in reports or (name not in awaited and reports[name].generation)
     ]:
         if strangers := [name for name in needed if name not in config.hosts]:
