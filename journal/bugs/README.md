@@ -467,7 +467,6 @@ The entries go by component. Within each, those that lost data, gave a wrong ans
 
 ## etcd and the catalog
 
-- [`etcd replace` with its hosts swapped reported success](swapped-hosts-passed-for-a-repeat.md)
 - **Lost data:** [A deletion by an earlier release looked just like damage](deletions-without-tombstones.md)
 - **Wrong answer:** [One member of the user's etcd was believed if few were listed](one-listed-member-believed.md)
 - **Wrong answer:** [A damaged member of etcd was served for ever](damaged-etcd-member.md)
@@ -509,7 +508,6 @@ The entries go by component. Within each, those that lost data, gave a wrong ans
 
 ## Backups, restores and orphans
 
-- [A backup waited for a dead member for ever](backup-waited-for-a-dead-member.md)
 - **Lost data:** [A second adoption advised dropping the only copy](second-adoption-advised-a-drop.md)
 - **Lost data:** [Full disks forgot the hosts that were added](full-disks-forgot-added-hosts.md)
 - **Lost data:** [A remake let go of the batch that an adopted result held](remake-lost-the-pin.md)

@@ -138,7 +138,6 @@ Each entry records one decision: the problem, the options with their numbers, th
 | [when-a-host-leaves](when-a-host-leaves.md) | When may a host with notice leave? | Once hosts that stay have read back every stored file on its disks. | Yes. |
 | [repair-window](repair-window.md) | How can repair begin before a lease ends? | Nodes ping the few hosts with which they share files. | Yes. |
 | [write-offs](write-offs.md) | What keeps two catalogs apart after a restore? | An operator's word, before the restore leaves out hosts that could run one. Pairs and pledges are gone. | Yes. |
-| [seats](seats.md) | Which hosts must a restore and a cold start hear? | The same ones, and all of them. A dead one gets a stand-in. | No: a patch. |
 | [declared-identity](declared-identity.md) | How does a cluster know that a row is not new? | The user declares it, by ids, a key or a first id. A matrix's ids are its row numbers. | Yes, but for its threshold. |
 | [row-numbers](row-numbers.md) | When are two different vectors one row, and where does a batch stand after a restore? | Only under an id or key that the sender wrote. No batch gets ahead of the orphans. | Yes. |
 | [order-of-orphans](order-of-orphans.md) | What orders orphans whose labels have no ordinal? | The catalog's revisions, or else the operator. | Yes. |
