@@ -3,9 +3,9 @@
 import contextlib
 from dataclasses import asdict
 from functools import partial
+from types import SimpleNamespace
 
 from kestrel.cluster import membership, monitoring
-from kestrel.cluster.actors import Workers
 from kestrel.cluster.catalog import catalog, records
 from kestrel.cluster.context import Context
 from kestrel.cluster.etcd import Session
@@ -86,7 +86,9 @@ def test_a_job_can_be_sized_while_no_node_answers(start_rig):
     with Session(rig.etcd, 60) as session:
         context = Context(rig.config, node, rig.etcd, session, None)
         context.membership.wait(bool)
-        detector = FailureDetector(rig.config.store_client(), partial(Roster, rig.etcd), Workers)
+        # To look for workers would join this process to Ray, which ends it a minute after the cluster.
+        no_workers = SimpleNamespace(current=dict)
+        detector = FailureDetector(rig.config.store_client(), partial(Roster, rig.etcd), lambda _: no_workers)
         with contextlib.closing(detector), contextlib.closing(context.membership):
             nobody = Excluded(tasks=set(rig.config.nodes), files=set())
             spec = Execution(context, None, detector)._spec(
