@@ -47,3 +47,8 @@ and one that grew under 0.5 may have done so.
 **Left open.** A stand-in that is started with its nodes ends the wait for its name's orphans, as any empty disk has always done. To keep that mark, a node would have to tell a new disk from a host that never ran, and every restore beside a lost disk would need `orphans write-off`.
 [One attempt](new-disks.patch) lets only the first host with a new disk end the wait, since every file has a second holder. It closes the case. But two hosts that hand everything over under notice, and return empty, then need a write-off too,
 which `test_a_batch_that_a_restored_catalog_has_never_heard_of_is_handed_over` forbids. A hand-over would first have to clear its host's mark.
+
+## Hosts that an upgrade missed
+
+Two spares of 0.4 that went on running counted as silent, so `vouch` let the upgraded members start. After a partition, 0.4's `restore --without` founded a second catalog on the spares.
+`vouch` is now refused while a control host answers in another release. One that is off during the vouch, and later starts its old release, can still do this.

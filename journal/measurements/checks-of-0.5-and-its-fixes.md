@@ -22,7 +22,7 @@ Jobs had at most about 160,000 points. No bug was planted to test these checkers
 | [The rows that hide](../designs/rows-that-hide.md) | | Three ways to lose bursts. All were worse than 0.5. |
 | [A day's own list](../designs/a-days-own-list.md) | An upgrade from 0.5 listed no day again. | Two facts that went with an old log. |
 | [A row's identity](../designs/row-numbers.md), and CSV files | 13 mixes of ids, keys and matrices kept their digests across the upgrade. | Four gaps, and a night that one recurring vector stopped, which was worse than 0.5. |
-| [Seats](../designs/seats.md) | | Two ways to two catalogs, both through drained hosts. |
+| [Seats](../designs/seats.md) | Upgrades from 0.4 and 0.5, restores beside stand-ins, a power cut and a lost rack, once each. | Three ways to two catalogs: two through drained hosts, and one through hosts that an upgrade missed. |
 
 So most of the new rules made something worse than it had been, and their authors' own tests showed none of it.
 
@@ -36,6 +36,7 @@ One new test of repair, `test_the_files_of_a_node_that_has_left_are_copied_altho
 - About 12,000 shards would leave a job of queries no memory for its knots.
 - `add-host` after an edit of racks; and the first issue on a host of 0.5, which ignores changed racks.
 - A batch without a date takes its place from the dated ones that are live, so a drop may change which of two others wins under `--on-repeat first`.
+- Restoring a backup of 0.5 after the cluster grew may reset `etcd/founded`, and so allow a majority of members on added hosts.
 - `expire --jobs-before` has no guard against a mistyped date.
 
 ## Seen, and not followed up
@@ -45,3 +46,4 @@ One new test of repair, `test_the_files_of_a_node_that_has_left_are_copied_altho
 - Sketched queries beside a bot peaked at 140 MiB under `--memory 100MiB`.
 - `verify` calls a right export wrong if its numbered feeds are given with descending first ids. Its help asks for the other order.
 - Once each: pandas' header `,0,1,2` was refused by default, a joined CSV's header with another name for the id became a point, and Parquet with a column of times was refused beside a CSV.
+- Once: through a member of etcd that an upgrade had missed, an old client's `drop` exited with 7, and deleted the batch.

@@ -39,7 +39,7 @@ FETCH_SECONDS = 2
 HEALTH_PATH = "/health"
 #: Kestrel's own requests, which are all posted, and all replies name the sender's format in this header.
 _FORMAT_HEADER = "Kestrel-Format"
-_OTHER_RELEASE = "runs another release of Kestrel: stop all hosts, and upgrade them and every client"
+OTHER_RELEASE = "runs another release of Kestrel: stop all hosts, and upgrade them and every client"
 #: From a request's body to the reply's. Either token may call any route but a `privileged` one.
 Route = Callable[[bytes], str]
 #: By server, the open connections of a caller who asks again and again. A handshake costs ten times a short answer.
@@ -148,7 +148,7 @@ class _Handler(BaseHTTPRequestHandler):
         try:
             body = self.rfile.read(int(length))
             if self.command == "POST" and self.headers.get(_FORMAT_HEADER) != str(FORMAT):
-                return 403, _OTHER_RELEASE
+                return 403, OTHER_RELEASE
             return self._route_for_reader(body) if turns is self.server.readers_turns else self._route(body)
         finally:
             turns.release()
@@ -296,7 +296,7 @@ def fetch(
             reply = connection.getresponse()
             text = reply.read().decode()
             if reply.getheader(_FORMAT_HEADER) != str(FORMAT):
-                return 403, _OTHER_RELEASE
+                return 403, OTHER_RELEASE
             if (
                 kept is not None
                 and not reply.will_close

@@ -11,6 +11,7 @@ from kestrel.cluster.catalog import keys, migration
 from kestrel.cluster.catalog.format import CURRENT, KEY, Format
 from kestrel.cluster.etcd import Etcd, Put, checksum
 from kestrel.cluster.etcd.disk import ask_hosts
+from kestrel.cluster.etcd.vouching import vouch
 from kestrel.cluster.membership import NODES
 
 from tests.cluster.catalog.test_migration import old_catalog  # noqa: F401
@@ -100,6 +101,8 @@ def test_a_host_of_another_format_counts_as_silent_and_answers_no_other(rig, mon
     rig.until(lambda: ask_hosts(rig.config))
     monkeypatch.setattr(web, "FORMAT", CURRENT + 1)
     assert not ask_hosts(rig.config)
+    with pytest.raises(errors.ConflictError, match="host0 runs another release"):
+        vouch(rig.config, ["host0"])
 
 
 def test_the_migration_waits_for_the_nodes_of_an_earlier_release_and_drops_summaries(old_catalog):  # noqa: F811

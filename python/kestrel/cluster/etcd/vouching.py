@@ -6,12 +6,13 @@ starts later, and cannot come back with a disk.
 
 import json
 from collections.abc import Sequence
+from functools import partial
 from typing import NamedTuple
 
 from kestrel.cluster import web
 from kestrel.cluster.config import Config
+from kestrel.cluster.etcd import disk
 from kestrel.cluster.etcd.cold_start import latest_generation
-from kestrel.cluster.etcd.disk import ask_hosts
 from kestrel.cluster.etcd.fence import Fence
 from kestrel.core.parallel import in_parallel
 from kestrel.errors import ConflictError, InputError, UnavailableError
@@ -35,7 +36,9 @@ def vouch(config: Config, hosts: Sequence[str]) -> None:
     """Lets the members on `hosts` start without those that are away. Refuses a word that is known to be false."""
     if others := [host for host in hosts if config.host(host) not in config.control_hosts]:
         raise InputError(f"only the first five hosts can hold etcd's data, and not {', '.join(others)}")
-    reports = ask_hosts(config)
+    reports = disk.ask_hosts(config)
+    unheard = [host.name for host in config.control_hosts if host.name not in reports]
+    list(in_parallel(partial(_refuse_another_release, config), unheard))
     if silent := [host for host in hosts if host not in reports]:
         raise UnavailableError(
             f"there is no answer from {', '.join(silent)}: start `kestrel host` there first"
@@ -51,3 +54,12 @@ def vouch(config: Config, hosts: Sequence[str]) -> None:
         web.ask(config, config.hosts[name], PATH, word, _TAKING_SECONDS)
 
     list(in_parallel(tell, reports))
+
+
+def _refuse_another_release(config: Config, name: str) -> None:
+    """A host that the upgrade has missed could found a second catalog, by the rules of its own release."""
+    try:
+        web.ask(config, config.hosts[name], disk.PATH)
+    except UnavailableError as error:
+        if str(error).endswith(web.OTHER_RELEASE):
+            raise ConflictError(f"{name} {web.OTHER_RELEASE}; nothing was vouched for") from None
