@@ -12,4 +12,4 @@
 
 **Cost.** One more pass over the column of ids.
 
-**Later.** The first fix held only among plain integers. A second reader lost 2 of 150 rows among ids such as `txn-12` and `000123`. The rule now holds wherever all other ids have a digit.
+**Later.** The first fix held only among plain integers. A second reader lost 2 of 150 rows among ids such as `txn-12` and `000123`. The rule now holds wherever most other ids of the input have a digit: to ask that of all failed on random ids of letters and digits.

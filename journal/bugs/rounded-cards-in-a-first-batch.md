@@ -15,3 +15,4 @@
 **Cost.** A column that holds nothing but amounts from 1E+11 to 1E+19 in a spreadsheet's short form is refused too. They have lost digits as well.
 
 **Later.** A second reader got rounded cards through with one cell of text, and in the forms of R and pandas. Those are refused too. Long numbers that begin with 1 pass, since times in nanoseconds look so.
+That costs a refusal for a kept column of floats from 2e16 to 1e19 that has no smaller fraction, since nothing tells those from cards.

@@ -25,3 +25,6 @@ A file that is copied over a host's by hand, with the same hosts and without its
 Racks were removed in every file, later put back in every file, and issued again. That issue equalled the last one, so it was no change, and the cluster went on without racks: 2 of 20 acknowledged batches lay in one rack.
 A host cannot tell that from an old file that is issued over its own edit. So the stricter reading wins: it never has fewer copies than its file, nor no racks where its file names some.
 To lower the rule for good, the administrator's file must be edited too.
+
+A third reader moved a host to a rack of its own, and back: 4 of 24 batches then lay in one rack. So the file's racks also win where they only join the host's, and leave enough for the copies.
+A move between two racks that both stay has no reading that is safe either way, short of joining them. That is a known issue, and worse than 0.5, where the file always counted.

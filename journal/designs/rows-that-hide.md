@@ -64,7 +64,7 @@ All three were worse than 0.5.
 
 - A bot that tried 3,000 cards eight times each took all the view's places, and none of ten bursts was listed. The sample takes a card's tries together and few of their other neighbours, so each card seemed to vouch for itself.
   A neighbour that the sample lacks now counts as another card's. The first attempt allowed one such doubtful burst in each cluster, and failed: the sample breaks that bot into 69 clusters.
-  Those still count as rings, so that bot has 40 places of 100, beside all ten bursts.
+  Those still count as rings, so that bot has 40 places of 100, beside all ten bursts. In a list of 50 they pushed out ten rings, so in a flood, rings with the same nearest earlier row take turns.
 - Bursts and rings each had a fixed claim to a quarter of the list. So 40 honest new shops, 2.4 away, displaced 20 of 45 bursts that lay over 12 away. Distance now decides, unless one kind alone would fill the view.
   With 50 or more bursts, nearer rings still take up to a tenth of the list, which 0.5 gave to bursts.
 - On a day of 200,000 rows and no bot, the first sample of 16,384 held 13 loose bursts, where 0.5 listed 23. The sample now always has 262,144 rows, as many as 0.5 read.

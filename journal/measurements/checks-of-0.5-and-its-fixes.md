@@ -24,6 +24,8 @@ Jobs had at most about 160,000 points. No bug was planted to test these checkers
 | [A row's identity](../designs/row-numbers.md), and CSV files | 13 mixes of ids, keys and matrices kept their digests across the upgrade. | Four gaps, and a night that one recurring vector stopped, which was worse than 0.5. |
 | [Seats](../designs/seats.md) | Upgrades from 0.4 and 0.5, restores beside stand-ins, a power cut and a lost rack, once each. | Three ways to two catalogs: two through drained hosts, and one through hosts that an upgrade missed. |
 
+A third reader then tried the mends of racks, rings and CSV files, and found a rest of each. What mended those has had no reader.
+
 So most of the new rules made something worse than it had been, and their authors' own tests showed none of it.
 
 One new test of repair, `test_the_files_of_a_node_that_has_left_are_copied_although_etcd_has_stopped_since`, passed on 0.5 in its one run there. It is no evidence of a fix.

@@ -134,6 +134,12 @@ def test_a_bot_that_tries_each_card_a_few_times_is_no_flood_of_bursts():
     assert {*cards[in_order(knots(sizes, 20), cards, 100)[:49]]} >= {*range(200, 210)}
 
 
+def test_the_pieces_of_one_bot_give_way_to_nearer_rings():
+    rows = knots([5] * 70, 4)
+    rows.earlier[: 5 * 60] = rows.earlier[0]
+    assert {*in_order(rows, rows.ids, 50)[:24] // 5} >= {*range(60, 70)}
+
+
 @pytest.mark.parametrize(
     ("far", "near", "bursts_are_far", "listed"),
     [(45, 40, True, 45), (45, 40, False, 45), (45, 99, True, 45), (99, 40, True, 39), (99, 40, False, 24)],

@@ -40,7 +40,7 @@ def csv(header: str, *rows: str) -> str:
 @pytest.mark.parametrize("prefix", ["", "00", "txn-"])
 def test_a_missing_id_among_numbered_ones_is_no_key(gap, prefix):
     with pytest.raises(InputError, match="row 1 has (a null|no) id"):
-        kestrel.knn(csv("id,x", f"{prefix}7,0", f"{gap},1", f"{prefix}9,2"))
+        kestrel.knn(csv("id,x", f"{prefix}7,0", f"{gap},1", f"{prefix}9,2", *["xyz,3"] * bool(prefix)))
     assert kestrel.knn(csv("id,x", "DE,0", f"{gap},1")).kept["key"].to_pylist() == ["DE", gap]
 
 
@@ -75,7 +75,8 @@ def test_cards_that_r_or_pandas_rounded_are_refused(cells):
 
 
 @pytest.mark.parametrize(
-    "cells", [("1.5E+12", "2.5"), ("1.5E+12", "2.5E+30"), ("1.7e+18", "3"), ("1.5E+12", "x")]
+    "cells",
+    [("1.5E+12", "2.5"), ("1.5E+12", "2.5E+30"), ("1.7e+18", "3"), ("1.5E+12", "x"), ("2.5e+14", "35")],
 )
 def test_other_large_numbers_are_kept(cells):
     kept = kestrel.knn(csv("id,x,mass", f"1,0,{cells[0]}", f"2,1,{cells[1]}"), keep="mass").kept

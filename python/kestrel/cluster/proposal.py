@@ -40,10 +40,12 @@ class Proposal(NamedTuple):
         return hashlib.sha256(json.dumps(sorted(self.racks.items())).encode()).hexdigest()[:12]
 
     def at_least(self, file: Proposal) -> Proposal:
-        """With no fewer copies than the file has, and with its racks if this names none."""
-        return Proposal(
-            max(self.copies, file.copies), file.racks if file.digest and not self.digest else self.racks
-        )
+        """With no fewer copies than the file has, and with its racks if they keep copies apart in this one's too."""
+        ours, theirs = {*self.racks.values()}, {*file.racks.values()}
+        pairs = {(rack, file.racks.get(host)) for host, rack in self.racks.items()}
+        joins_racks = len(ours) == len(pairs) > len(theirs) >= max(self.copies, file.copies)
+        is_stricter = file.digest and (joins_racks or not self.digest)
+        return Proposal(max(self.copies, file.copies), file.racks if is_stricter else self.racks)
 
     def with_change(self, old: Proposal | None, new: Proposal) -> Proposal:
         """With what has changed in a file from `old` to `new`. If `old` is unknown, it only adds what this lacks."""

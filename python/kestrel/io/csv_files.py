@@ -31,8 +31,8 @@ _FLAGS = {"(?i)^true$": "1", "(?i)^false$": "0"}
 #: What stands for an amount that is absent, and for such an id.
 _NO_AMOUNT = f"{csv_text.MISSING}|^nan$"
 _NO_ID = f"{_NO_AMOUNT}|^(none|nil|<na>|undefined|unknown|missing|[-.?]+)$"
-#: How a spreadsheet shortens a whole number of 12 to 19 digits, R one of 15 or 16, and pandas a longer one.
-_SHORTENED_CARD = r"^\d([.,]\d+)?(E\+1[1-8]|e\+1[45])$|^[2-9]\.\d{12,}e\+1[6-8]$"
+#: How a spreadsheet shortens a whole number of 12 to 19 digits, R one of 16, and pandas a longer one.
+_SHORTENED_CARD = r"^\d([.,]\d+)?(E\+1[1-8]|e\+15)$|^[2-9]\.\d{12,}e\+1[6-8]$"
 _TOTAL = re.compile(r"(grand |sub[- ]?)?(total|sum)s?:?", re.IGNORECASE)
 
 
@@ -80,9 +80,11 @@ class CsvFile:
             )
         if ids is not None:
             self._refuse_totals_among(self._cells[ids])
-            if _has_numbered_ids(self._cells[ids]):
-                place = self._cells.schema.get_field_index(ids)
-                self._cells = self._cells.set_column(place, ids, _without_gaps(self._cells[ids], _NO_ID))
+
+    def blank_missing_ids(self, ids: str) -> None:
+        """For an input that `has_numbered_ids`."""
+        place = self._cells.schema.get_field_index(ids)
+        self._cells = self._cells.set_column(place, ids, _without_gaps(self._cells[ids], _NO_ID))
 
     def _refuse_totals_among(self, ids: pa.ChunkedArray) -> None:
         """Among words, `total` is a key like any other. Among ids that all have digits, it is a spreadsheet's sum."""
@@ -107,9 +109,12 @@ class CsvFile:
                 )
 
     def may_hold_cards(self, name: str) -> bool:
-        """Whether a column's numbers are whole ones, or shortened as a card would be. Most cells must be such."""
+        """Whether most of a column's cells, and all its numbers, are whole, and some are shortened as a card would be."""
         cells = _without_gaps(self._cells[name], _NO_ID).drop_null()
-        others = cells.filter(pc.invert(pc.match_substring_regex(cells, rf"^\d+$|{_SHORTENED_CARD}")))
+        if not pc.any(pc.match_substring_regex(cells, _SHORTENED_CARD)).as_py():
+            return False
+        cards = rf"^\d+$|{_SHORTENED_CARD}|e\+14$"  # R shortens some cards of 15 digits, and exactly.
+        others = cells.filter(pc.invert(pc.match_substring_regex(cells, cards)))
         return 2 * len(others) < len(cells) and not pc.any(pc.match_substring_regex(others, _NUMBER)).as_py()
 
     def batches(self, vectors: Sequence[str], others: pa.Schema) -> Iterator[list[pa.Array]]:
@@ -229,7 +234,7 @@ def lossless_type(numbers: list[pa.Array], holds_ids: bool, holds_amounts: bool)
     if holds_amounts:
         # Java writes 1.0E7, which elsewhere may be a code.
         cells = pc.replace_substring_regex(_without_gaps(cells, _NO_AMOUNT), r"(\.\d+[eE])(\d)", r"\1+\2")
-    if holds_ids and _has_numbered_ids(cells):
+    if holds_ids and has_numbered_ids(numbers):
         cells = _without_gaps(cells, _NO_ID)
     if cells.null_count == len(cells):
         return pa.int64() if holds_ids else pa.null()
@@ -249,10 +254,10 @@ def lossless_type(numbers: list[pa.Array], holds_ids: bool, holds_amounts: bool)
     return pa.float64() if is_exact else pa.string()
 
 
-def _has_numbered_ids(cells: pa.ChunkedArray) -> bool:
-    """Whether all ids have a digit, but for gaps. Among words, NA is a key like any other."""
-    ids = _without_gaps(cells, _NO_ID)
-    return ids.null_count < len(ids) and _all_match(ids, r"\d")
+def has_numbered_ids(numbers: list[pa.Array]) -> bool:
+    """Whether most ids have a digit, gaps aside. Among words, NA is a key like any other."""
+    ids = _without_gaps(pa.chunked_array(numbers, pa.string()), _NO_ID).drop_null()
+    return 2 * len(ids.filter(pc.match_substring_regex(ids, r"\d"))) > len(ids)
 
 
 def _without_gaps(cells: pa.Array | pa.ChunkedArray, gap: str) -> pa.Array | pa.ChunkedArray:

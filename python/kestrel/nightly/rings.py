@@ -47,6 +47,8 @@ def in_order(rows: Rows, cards: np.ndarray, top: int) -> np.ndarray:
     others = places[~np.isin(cards, cards[bursts])]
     is_own_finding = ~(_hangs_on(rows, near, labels) | _has_known_cards(cards, labels))
     firsts = _first_of_each(_first_of_each(others[is_own_finding[others]], labels), cards)
+    # One bot may fall into many rings. Those have the same nearest earlier row, and so give way first.
+    firsts = firsts[np.argsort(_turns(rows.earlier[firsts, 0]), kind="stable")]
     further = _first_of_each(others[~np.isin(cards[others], cards[firsts])], cards)
     further = further[np.argsort(_turns(labels[further]), kind="stable")]
     leaders = np.concatenate([bursts, firsts])

@@ -11,6 +11,7 @@ from kestrel.cluster.proposal import ISSUE_FILE, Proposal, Stance
 from kestrel.cluster.redundancy import Redundancy
 
 from tests.cluster.host.test_topology import file
+from tests.known.marks import known
 
 
 class Host:
@@ -49,6 +50,14 @@ def test_an_edit_of_the_administrators_file_counts_and_so_does_one_that_is_taken
     assert host.issue("abc", 3) == ("abc", 3) and host.issue("abc") == ("abc", 2)
     host.issue("abc", starts=False)
     assert host.edit("aab", 3) == host.issue("abc") == ("aab", 3)
+
+
+@pytest.mark.parametrize(
+    "moved", ["abcd", pytest.param("abcb", marks=known("it looks like an old file over the host's edit"))]
+)
+def test_a_host_that_is_moved_back_and_issued_again_counts_in_its_first_rack(moved):
+    host = Host("abca")
+    assert host.edit(moved) == (moved, 2) and host.issue("abca") == ("abca", 2)
 
 
 @pytest.mark.parametrize("arrives", [Host.issue, Host.edit])

@@ -194,7 +194,7 @@ def to_parquet(
     import pyarrow as pa
 
     from kestrel.io import csv_text
-    from kestrel.io.csv_files import CsvFile, lossless_type
+    from kestrel.io.csv_files import CsvFile, has_numbered_ids, lossless_type
     from kestrel.io.kept_types import kept_type
 
     opened, numbers = [], {name: list[pa.Array]() for name in [names[0], *keep]}
@@ -219,7 +219,10 @@ def to_parquet(
         for name, cells in numbers.items()
     }
     types |= {name: pa.string() for name in keep if isinstance(name, columns.AsText)}
+    are_numbered = has_numbered_ids(numbers[names[0]])
     for path, file, copy, roles in opened:
+        if are_numbered and roles.ids is not None and isinstance(file, CsvFile):
+            file.blank_missing_ids(roles.ids)
         others = {
             own: types[name] if isinstance(file, CsvFile) else kept_type(file.schema.field(own), path)
             for name, own in roles.others.items()
