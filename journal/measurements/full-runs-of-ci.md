@@ -12,3 +12,10 @@
 | 0596cd24, with the same code | 999 | The test of a team, in `test_stealing.py` | It took the report's first fault for its own kill. The killed node was among the later searchers, and the three idle ones were scouts, so we infer an earlier fault during the first searches. The report was not kept. The test now judges all that began after those, whatever the faults. |
 
 Alone on the machine, a run peaked at 20,300 threads, of the 32,768 that it allows.
+
+## On the way to 0.6
+
+- A run beside other work reached the machine's limit on threads, and about 25 tests failed for that alone.
+- Four tests of the store still spoke wire version 1, and four planted bugs no longer fitted the code. Nobody had run them after the change.
+- A worker of pytest vanished in the midst of an unrelated test. A new test had looked for a cluster's workers in its own process. That starts a stock Ray, which ends the process a minute after its head is gone. The test now looks for none.
+- An etcd on a busy port was counted as failing twice, 0.1 s apart, the second time with "logged nothing". By the code, the wait for it had ended while it still counted as alive, so the next step took it for a former supervisor's. The wait now goes on until it is gone. It was seen once, and not staged.

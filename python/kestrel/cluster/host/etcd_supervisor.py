@@ -319,7 +319,10 @@ class EtcdSupervisor:
 
     def _tend(self, process: Process, log_start: int) -> None:
         started, self._waiting = time.monotonic(), ""
-        while not self._stop.is_set() and not process.wait(0.4 if self._has_served else 0.05):
+        # A wait can end before the last thread does. `step` would then find the process, and count its end again.
+        while not self._stop.is_set() and (
+            not process.wait(0.4 if self._has_served else 0.05) or process.alive
+        ):
             with contextlib.suppress(UnavailableError, Rejected, OSError):
                 if (report := self._report()).generation:
                     self._observe(report)
