@@ -70,3 +70,4 @@ These are in order of time. The first five ran `cards`, with the earlier exchang
 | [last-check-of-0.5](last-check-of-0.5.md) | Do the promises hold where the sweep, groups and teams meet notice, resumed jobs and restores? | Nothing was found in 526 small jobs among 286 faults. It lists the crossings that occurred, and those that did not. | For the commits that it names. |
 | [full-runs-of-ci](full-runs-of-ci.md) | What failed in the full runs of CI, and why? | Three tests, each for its own setting, one fault of the product, a download and a crowded seed. The last run passed. | For the commits that it names. |
 | [checks-of-0.5-and-its-fixes](checks-of-0.5-and-its-fixes.md) | What did independent checks find in 0.5, and in the fixes after it? | One loss in 0.5. Most of the new rules made something worse at first. | For the commits of that time. |
+| [first-fixes-of-0.6](first-fixes-of-0.6.md) | What did the first fixes of 0.6 cost, and which faults still show? | No cost shows, and the digest is the same. 53 of 60 scripts pass, one shows, and six cannot be staged. | For `3f6d5751`. |
