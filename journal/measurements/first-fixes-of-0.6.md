@@ -36,3 +36,11 @@ The other two, a loss by two restores and `--without` during a rolling upgrade, 
 
 The whole of CI passed from a fresh clone, in 20 minutes. Ten crowded runs passed for the new tests of seats, of awkward moments, of revived batches, and of the last fixes to the night and to admission.
 The night's other new tests have had fewer than ten, as have the changed tests of cold starts and of moving members.
+
+A model that had written none of them read the changed tests of faults, and ran none. Most are as strict, and the four planted bugs are the same. These are weaker, and not yet mended:
+
+- `test_replaced_catalog.py` no longer checks the text of one refusal. Its `assert child.communicate()` is always true, so any exit with 7 passes.
+- Its `assert_that_a_restore_is_refused` now calls the function, with `is_on_loopback` patched, and so checks no exit code. Two checks of the command remain.
+- The worker's refusal of another `TASK_FORMAT` lost its test with `test_mixed_releases.py`.
+- The scheduler's test of the limit on helpers for queries covers only the direct exchange, and not sketches.
+- The case of an old disk in `test_seats.py` no longer checks that an acknowledged batch survives.

@@ -15,7 +15,8 @@ Alone on the machine, a run peaked at 20,300 threads, of the 32,768 that it allo
 
 ## On the way to 0.6
 
-- A run beside other work reached the machine's limit on threads, and about 25 tests failed for that alone.
+- A run beside other work reached the machine's limit on threads, and about 35 tests failed with it. Most said that a thread was refused. For the rest the cause is unknown, and only presumed to be the same: `test_vouching_outlives_no_restart`, the Prometheus test of `test_life`, `test_name_servers`, `test_readers_of_feeds`, four tests on Ray, and a few clusters that did not start. All passed in the next two runs.
+- A test of admission used decimals that one type now holds. It has wider ones.
 - Four tests of the store still spoke wire version 1, and four planted bugs no longer fitted the code. Nobody had run them after the change.
 - A worker of pytest vanished in the midst of an unrelated test. A new test had looked for a cluster's workers in its own process. That starts a stock Ray, which ends the process a minute after its head is gone. The test now looks for none.
 - An etcd on a busy port was counted as failing twice, 0.1 s apart, the second time with "logged nothing". By the code, the wait for it had ended while it still counted as alive, so the next step took it for a former supervisor's. The wait now goes on until it is gone. It was seen once, and not staged.
